@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.runtime.Environment;
@@ -28,7 +29,7 @@ final class LedgerLink {
     private final Environment environment;
     private final NetworkDirectory directory;
     private final LedgerClient ledger;
-    private final OperatorTable operators;
+    private final Consumer<List<Committee>> committeeListener;
     private final Consumer<Evidence> evidenceListener;
     private final Counter droppedConflicts;
     private final ArrayDeque<Evidence> unsubmitted = new ArrayDeque<>();
@@ -38,12 +39,12 @@ final class LedgerLink {
     LedgerLink(
             Environment environment,
             NetworkDirectory directory,
-            OperatorTable operators,
+            Consumer<List<Committee>> committeeListener,
             Consumer<Evidence> evidenceListener) {
         this.environment = environment;
         this.directory = directory;
         this.ledger = new LedgerClient(environment, directory, Duration.ZERO);
-        this.operators = operators;
+        this.committeeListener = committeeListener;
         this.evidenceListener = evidenceListener;
         this.droppedConflicts = environment
                 .getMetrics()
@@ -53,8 +54,8 @@ final class LedgerLink {
     }
 
     void start() {
-        refreshOperators();
         for (int partition = 0; partition < directory.ledgerPartitions().size(); partition++) {
+            refreshOperators(partition);
             pollEvidence(partition, 0);
         }
     }
@@ -140,14 +141,14 @@ final class LedgerLink {
     }
 
     /** A new committee has no proven lock until a batch after its registration, so twice per batch is in time. */
-    private void refreshOperators() {
-        ledger.getRegistry(result -> {
+    private void refreshOperators(int partition) {
+        ledger.getRegistry(partition, result -> {
             Duration delay = RETRY_DELAY;
             if (result instanceof CallResult.Success<Registry>(Registry registry)) {
-                operators.addCommittees(registry.committees());
+                committeeListener.accept(registry.committees());
                 delay = Duration.ofMillis(Math.ceilDiv(directory.parameters().batchIntervalMillis(), 2));
             }
-            environment.schedule(delay, this::refreshOperators);
+            environment.schedule(delay, () -> refreshOperators(partition));
         });
     }
 }

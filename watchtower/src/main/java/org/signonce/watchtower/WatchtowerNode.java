@@ -1,12 +1,14 @@
 package org.signonce.watchtower;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRelay;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.watchtower.VoteReport;
@@ -31,6 +33,7 @@ public final class WatchtowerNode implements Node {
     private static final int PUBLIC_SHARE_DIVISOR = 16;
 
     private static final int MAX_VERIFYING_SUBMISSIONS = 64;
+    private static final int MAX_DEFERRED_EVIDENCE = 4096;
 
     private final Environment environment;
     private final WatchtowerConfig config;
@@ -48,6 +51,11 @@ public final class WatchtowerNode implements Node {
     private final OverlapDetector detector;
     private final PublicReportQueue publicReports;
     private final StorageScrubber scrubber;
+    private final CommitteeStore committees;
+
+    /** Evidence against keys of which the ledger may not have told this node yet, oldest first. */
+    private final ArrayDeque<Evidence> deferredEvidence = new ArrayDeque<>();
+
     private @Nullable EvidenceStore feed;
     private int verifyingSubmissionCount;
 
@@ -74,7 +82,8 @@ public final class WatchtowerNode implements Node {
         }
         this.index = new VoteIndex(environment.getRandom().nextLong(), config.maxRetentionMillis() / getTickMillis());
         this.relay = new LedgerRelay(environment, directory);
-        this.ledger = new LedgerLink(environment, directory, operators, this::addEvidence);
+        this.committees = new CommitteeStore(environment.getStorage());
+        this.ledger = new LedgerLink(environment, directory, this::addCommittees, this::addEvidence);
         this.detector =
                 new OverlapDetector(environment, networkId, operators, index, this::addEvidence, ledger::queryConflict);
         this.publicReports = new PublicReportQueue(environment, networkId, detector, publicSource);
@@ -93,6 +102,7 @@ public final class WatchtowerNode implements Node {
         feed = openedFeed;
         // The previous process may have stopped between publishing a conviction and submitting it.
         openedFeed.listConvictions().forEach(this::convictOperator);
+        operators.addCommittees(committees.loadCommittees(networkId));
         ledger.start();
         scrubber.start();
         scheduleTick();
@@ -205,8 +215,21 @@ public final class WatchtowerNode implements Node {
 
     /** Anyone can make a key and equivocate with it, so only a registered operator's evidence is stored. */
     private void addEvidence(Evidence verified) {
-        if (operators.isRegistered(verified.operator()) && getFeed().add(verified)) {
+        if (!operators.isRegistered(verified.operator())) {
+            deferredEvidence.addLast(verified);
+            if (deferredEvidence.size() > MAX_DEFERRED_EVIDENCE) {
+                deferredEvidence.removeFirst();
+            }
+        } else if (getFeed().add(verified)) {
             convictOperator(verified);
+        }
+    }
+
+    private void addCommittees(List<Committee> listed) {
+        committees.storeIfNewer(listed);
+        operators.addCommittees(listed);
+        for (int count = deferredEvidence.size(); count > 0; count--) {
+            addEvidence(deferredEvidence.removeFirst());
         }
     }
 

@@ -18,6 +18,7 @@ import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
@@ -28,6 +29,8 @@ import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.watchtower.FeedCursor;
 import org.signonce.protocol.api.watchtower.FeedPage;
 import org.signonce.protocol.api.watchtower.FeedQuery;
@@ -398,6 +401,44 @@ class WatchtowerNodeTest {
         expectFailure(
                 "a watchtower keeps votes only in memory",
                 () -> assertThat(listConvicted()).isEqualTo(listOperators(0, 1)));
+    }
+
+    @Test
+    void joinedOperatorIsLearnedFromAnyPartitionAndSurvivesARestart() {
+        SigningKey joined = network.createKey();
+        var registry = new Registry(
+                List.of(network.committee, new Committee(1, List.of(joined.getPublicKey()), 1)),
+                List.of(),
+                List.of(),
+                List.of());
+        reportEquivocation(joined, 0);
+        SimulatedMachine partition =
+                simulation.addMachine(directory.ledgerPartitions().getLast().primary());
+        partition
+                .boot()
+                .getNetwork()
+                .register(
+                        LedgerMethods.GET_REGISTRY_DETAILS,
+                        (_, _, responder) -> responder.respond(new RegistryDetails(registry, List.of())));
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(firstNode.getStatus()).containsEntry("evidence_count", 1);
+
+        partition.kill();
+        getMachine(0).kill();
+        WatchtowerNode restarted = startWatchtower(getMachine(0), false);
+        reportEquivocation(joined, 100);
+
+        assertThat(restarted.getStatus()).containsEntry("evidence_count", 2);
+    }
+
+    private void reportEquivocation(SigningKey operatorKey, long offset) {
+        for (int count = 0; count < 2; count++) {
+            Payment payment = network.createPayment(owner, lock, offset, 10);
+            reportFrom(
+                    gateway,
+                    new Certificate(
+                            payment.signedSpend(), List.of(Vote.sign(network.networkId, payment.id(), operatorKey))));
+        }
     }
 
     private void startNetwork(int threshold, int size) {
