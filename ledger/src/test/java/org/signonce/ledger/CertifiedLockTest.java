@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,7 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallResult;
@@ -340,5 +342,33 @@ class CertifiedLockTest {
         return ledger.<List<List<Long>>>call(
                         callback -> ledger.client.getClosedLockNumbers(List.of(reference), callback))
                 .getFirst();
+    }
+
+    @Test
+    void lockOfANewCommitteeIsNotProvenByAPartitionThatLacksTheRegistration() {
+        SimulatedLedger.OwnedLock source = ledger.fundLocks(
+                        List.of(ledger.createOwnerKey(0)), 100, SimulatedLedger.DISTANT_HEIGHT)
+                .getFirst();
+        PublicKey payeeKey = Stream.generate(() -> ledger.keys.createKey().getPublicKey())
+                .filter(key -> ledger.client.getRouting().getLockPartition(1, key) == 1)
+                .findFirst()
+                .orElseThrow();
+        var terms = new LockTerms(payeeKey, 1, source.lock().fallbackTimeMillis());
+        var query = new FundsQuery(1, payeeKey, List.of(), 0, 0);
+        Committee committee = new Committee(1, ledger.keys.committee.operators(), ledger.keys.committee.threshold());
+
+        long height = ledger.submit(new Operation.RegisterCommittee(committee), ledger.keys.issuerKey)
+                .height();
+        ledger.submit(
+                ledger.certify(ledger.createSpend(source.ownerKey(), new Payee.NewLock(terms), source.range(0, 10))));
+        ledger.simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(ledger.<Funds>call(callback -> ledger.client.watchFunds(query, callback))
+                        .newLocks())
+                .isEmpty();
+        ledger.awaitConfirmed(height + 1);
+        assertThat(ledger.<Funds>call(callback -> ledger.client.watchFunds(query, callback))
+                        .newLocks())
+                .hasSize(1);
     }
 }

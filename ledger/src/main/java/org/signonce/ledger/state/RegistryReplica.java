@@ -105,7 +105,7 @@ public final class RegistryReplica {
     /** Returns whether a whole batch has passed since the committee's registration, in which receivers poll the registry. */
     boolean isCommitteeAnnounced(int committeeId) {
         Long height = registrationHeights.get(committeeId);
-        return height == null || batch.getHeight() > height + 1;
+        return height == null ? committeesById.containsKey(committeeId) : batch.getHeight() > height + 1;
     }
 
     boolean isOperator(PublicKey key) {
