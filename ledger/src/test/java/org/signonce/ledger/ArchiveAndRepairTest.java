@@ -258,10 +258,22 @@ class ArchiveAndRepairTest {
                 "only a restart derives history again",
                 () -> assertThat(ledger.isReady(mirror)).isTrue());
 
+        // With this interval, no snapshot is due by itself.
+        ledger.config = new LedgerConfig(
+                0,
+                0,
+                1 << 30,
+                0,
+                0,
+                0L,
+                null,
+                "archive",
+                SimulatedLedger.LOCAL_HISTORY_BYTES,
+                SimulatedLedger.ARCHIVE_FILE_BYTES);
         primary.kill();
         ledger.start(primary);
 
-        ledger.awaitReady();
+        ledger.simulation.runUntil(() -> ledger.isReady(mirror), Duration.ofSeconds(30));
         assertHistoryHolds();
     }
 

@@ -282,6 +282,10 @@ public final class Partition {
                                 getView().getArchive().getSealedHeight(),
                                 head.getPosition(),
                                 log.getTail().endPosition());
+                        if (selection.hasMirrorOtherLineage()) {
+                            // The mirror takes the new history only with a snapshot that is newer than its own.
+                            snapshots.requestSave();
+                        }
                         maybeStartVersion4();
                         isServing = true;
                         onRecovered.run();

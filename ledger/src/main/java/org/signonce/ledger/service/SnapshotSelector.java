@@ -45,7 +45,8 @@ final class SnapshotSelector {
             SnapshotHead head,
             SnapshotStore.@Nullable Content content,
             long committedPosition,
-            long uncommittedPosition) {}
+            long uncommittedPosition,
+            boolean hasMirrorOtherLineage) {}
 
     private final Environment environment;
     private final StreamStore store;
@@ -251,7 +252,12 @@ final class SnapshotSelector {
     private void select(SnapshotHead head, SnapshotStore.@Nullable Content content) {
         queue.run(() -> store.getLocalDisk().delete(SnapshotHead.GAP_MARKER_NAME), () -> {});
         callback.accept(new Selection(
-                head, content, committedPosition, isMirrorIntact(head) ? committedPosition : Long.MAX_VALUE));
+                head,
+                content,
+                committedPosition,
+                isMirrorIntact(head) ? committedPosition : Long.MAX_VALUE,
+                mirrorHead.getPosition() > 0
+                        && mirrorHead.extent().lineage() != head.extent().lineage()));
     }
 
     /** Returns false if the mirror shows a sign of a lost disk, given this node's snapshot. */

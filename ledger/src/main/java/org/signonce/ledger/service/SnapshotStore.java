@@ -62,6 +62,7 @@ final class SnapshotStore {
     private long lastSizeBytes;
     private long lastSaveMillis;
     private boolean isSaving;
+    private boolean isRequested;
 
     /**
      * The content of a snapshot.
@@ -104,12 +105,18 @@ final class SnapshotStore {
                 && (tail.endPosition() - replica.getHead().getPosition()
                                 >= Math.max(minIntervalBytes, lastSizeBytes - GROUP_BYTES)
                         || environment.getMonotonicMillis() - lastSaveMillis >= quietIntervalMillis
+                        || isRequested
                         || replica.isSnapshotDamaged());
+    }
+
+    void requestSave() {
+        isRequested = true;
     }
 
     /** Captures {@code state} now, and writes it once {@code precondition} calls back. */
     void save(PartitionState state, SnapshotHead head, Consumer<Runnable> precondition, Runnable onDurable) {
         isSaving = true;
+        isRequested = false;
         lastSaveMillis = environment.getMonotonicMillis();
         ByteWriter firstChunk = new ByteWriter().write(head).write(genesis.layoutHash());
         ArrayDeque<long[]> chunks = new ArrayDeque<>();
