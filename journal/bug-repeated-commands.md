@@ -33,4 +33,4 @@ does not know the spend, it was never sent or is in a gateway's outbox, and subm
 **Cost.** An equal concurrent command exits with 3. `wallet pay` writes and deletes one more file, and after an interruption it needs the ledger. A `.retry.lock` file stays in the directory.
 
 **Tests.** `RetryRecordTest` has the rules. `RepeatedCommandTest` kills each command of the first two rows after each file that it writes, closes its stdout, and runs it twice at once.
-The other rows were checked by reading.
+It does the same to most commands of the next three rows, and to `certificate renew`. The rest were checked by reading.

@@ -37,10 +37,15 @@ final class FaultyCommand {
                 .toArray(String[]::new);
     }
 
-    /** Returns the result of the first run that succeeds. */
+    /** Returns the result of the first run that succeeds. A concurrent run must be refused. */
     JsonNode repeatUntilSuccess() throws Exception {
+        return repeatUntilSuccess(/* isIdempotent= */ false);
+    }
+
+    /** If {@code isIdempotent}, a concurrent run may also succeed. */
+    JsonNode repeatUntilSuccess(boolean isIdempotent) throws Exception {
         ClusterExtension.waitUntil("a run writes no further file", () -> !killAtNextWrite());
-        return runBesideEqualCommand();
+        return runBesideEqualCommand(isIdempotent);
     }
 
     /** Returns false if the process wrote no file, and so ran until it failed to write its result. */
@@ -72,7 +77,7 @@ final class FaultyCommand {
         }
     }
 
-    private JsonNode runBesideEqualCommand() throws IOException {
+    private JsonNode runBesideEqualCommand(boolean isIdempotent) throws IOException {
         List<CommandResult> concurrentResults = new ArrayList<>();
         var stderr = new StringWriter();
         var stdout = new StringWriter() {
@@ -88,7 +93,9 @@ final class FaultyCommand {
                 .setErr(new PrintWriter(stderr))
                 .execute(arguments);
         assertThat(exitCode).as(stderr.toString()).isZero();
-        assertThat(concurrentResults.getFirst().stderr()).containsAnyOf("command_running", "directory_locked");
+        if (!isIdempotent || concurrentResults.getFirst().exitCode() != ExitCode.OK) {
+            assertThat(concurrentResults.getFirst().stderr()).containsAnyOf("command_running", "directory_locked");
+        }
         assertThat(readFiles().keySet())
                 .map(Path::toString)
                 .noneMatch(name -> name.contains(".retry-") || name.endsWith(".next"));

@@ -32,6 +32,7 @@ class RepeatedCommandTest {
             .build());
 
     private final Path cluster = CLUSTER.getDeployment().directory();
+    private final String clusterOption = "--cluster=" + cluster;
 
     @Test
     void walletFundsSendsAndPaysOnce() throws Exception {
@@ -57,6 +58,57 @@ class RepeatedCommandTest {
         waitUntil(
                 "the merchant has both payments",
                 () -> CLUSTER.getLedger().getAccount(merchant).balance() == 560);
+    }
+
+    @Test
+    void commandsWithoutARecordReachTheSameState() throws Exception {
+        Path keyFile = cluster.resolve("merchant.key");
+        Path ownerKeyFile = cluster.resolve("owner.key");
+        String owner = repeatIdempotentCommand("account", "create", "--key-file", ownerKeyFile)
+                .get("checksummed_key")
+                .asText();
+        repeatIdempotentCommand("merchant", "create", "--key-file", keyFile, clusterOption);
+        PublicKey merchant = KeyFiles.readSigningKey(keyFile).getPublicKey();
+        CLUSTER.issueFunds(merchant, 1000);
+        repeatIdempotentCommand(
+                "merchant",
+                "payout",
+                "--key-file",
+                keyFile,
+                "--payout-id=1",
+                "--to",
+                owner,
+                "--amount=300",
+                clusterOption);
+        repeatIdempotentCommand("acquirer", "create-identity", clusterOption);
+        repeatIdempotentCommand(
+                "acquirer", "register", cluster.resolve("organizations/acquirer/acquirer.json"), clusterOption);
+        repeatIdempotentCommand("access", "grant-auditor", owner, clusterOption);
+        assertThat(repeatIdempotentCommand("access", "revoke-auditor", owner, clusterOption)
+                        .get("auditors"))
+                .isEmpty();
+        assertThat(repeatIdempotentCommand("policy", "set-min-bond", 900, clusterOption)
+                        .get("min_bond")
+                        .asLong())
+                .isEqualTo(900);
+        CLUSTER.runCommand("committee", "register", 8, "--operators=operator-0", "--threshold=1")
+                .requireSuccess();
+        repeatIdempotentCommand("committee", "retire", 8, clusterOption);
+        Path wallet = CLUSTER.createDirectory("wallet");
+        new FaultyCommand(wallet, "wallet", "restore", "-w", wallet, "--key-file", ownerKeyFile, clusterOption)
+                .repeatUntilSuccess(/* isIdempotent= */ true);
+        repeatIdempotentCommand("wallet", "reclaim", "-w", wallet);
+        assertThat(repeatIdempotentCommand("wallet", "sync", "-w", wallet)
+                        .get("account")
+                        .asLong())
+                .isEqualTo(300);
+        PublicKey successor = ClusterExtension.generateKey().getPublicKey();
+        repeatIdempotentCommand("wallet", "sweep", "-w", wallet, "--to", successor.toChecksummedHex());
+
+        assertThat(CLUSTER.getLedger().getAccount(merchant).balance()).isEqualTo(700);
+        waitUntil(
+                "the successor has the payout",
+                () -> CLUSTER.getLedger().getAccount(successor).balance() == 300);
     }
 
     @Test
@@ -112,6 +164,8 @@ class RepeatedCommandTest {
         PublicKey merchant = CLUSTER.createMerchant().getPublicKey();
 
         repeatCommand(acquirer, "merchant", "revoke-key", "--merchant", merchant, "--terminal=7");
+        repeatIdempotentCommand(
+                "merchant", "revoke-reversal-key", "--key-file", acquirer.resolve("signing.key"), clusterOption);
         JsonNode rotation = repeatCommand(acquirer, "acquirer", "rotate-key");
 
         assertThat(TokenFiles.ofDirectory(acquirer).readRevocations())
@@ -157,8 +211,10 @@ class RepeatedCommandTest {
                 .isEqualTo(expectedNames);
 
         // A draining spare runs, and never becomes a voter.
-        acme.runCommand("node", "drain", "acme-5").requireSuccess();
-        acme.runCommand("certificate", "revoke", "acme-0").requireSuccess();
+        repeatIdempotentCommand("node", "drain", "acme-5", "--cluster", acme.directory());
+        repeatIdempotentCommand("shard", "move", 0, "--to=acme-2", "--cluster", acme.directory());
+        repeatOperatorCommand(acme, "certificate", "renew");
+        repeatOperatorCommand(acme, "certificate", "revoke", "acme-0");
         assertThat(acme.runCommand("certificate", "revoke", "acme-1", "--force").stderr())
                 .contains("only 2 of the shard map's 4 voters would remain");
         assertThat(acme.runCommand("certificate", "list", "--output=json")
@@ -189,6 +245,10 @@ class RepeatedCommandTest {
 
     private JsonNode repeatCommand(Path recordDirectory, Object... arguments) throws Exception {
         return new FaultyCommand(recordDirectory, appendClusterOption(cluster, arguments)).repeatUntilSuccess();
+    }
+
+    private JsonNode repeatIdempotentCommand(Object... arguments) throws Exception {
+        return new FaultyCommand(cluster, arguments).repeatUntilSuccess(/* isIdempotent= */ true);
     }
 
     private static void repeatOperatorCommand(JoinedOperator operator, Object... arguments) throws Exception {

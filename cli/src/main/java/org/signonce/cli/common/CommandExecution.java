@@ -32,7 +32,7 @@ public final class CommandExecution implements AutoCloseable {
         FileChannel channel =
                 FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         CURRENT.get().lockChannels.add(channel);
-        long position =
+        int position =
                 UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).hashCode() >>> 2;
         if (!tryLockByte(channel, position)) {
             throw new CommandException(

@@ -35,7 +35,7 @@ final class ApiClient implements AutoCloseable {
     private static final Duration RESPONSE_TIMEOUT = RETRY_TIMEOUT.dividedBy(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     /** Exceeds the 90 s for which a gateway's report waits for the ledger. */
-    private static final Duration DOWNLOAD_IDLE_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration DOWNLOAD_IDLE_TIMEOUT = Duration.ofMinutes(2);
 
     private static final int HTTP_PORT_OFFSET = 2;
 

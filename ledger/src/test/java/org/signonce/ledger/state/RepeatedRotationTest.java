@@ -1,0 +1,27 @@
+package org.signonce.ledger.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.crypto.PublicKey;
+
+class RepeatedRotationTest {
+    @Test
+    void gatewaysKeepTheirMerchantsThroughTwoRotationsInOneWindow() {
+        var network = new TestNetwork(1);
+        PublicKey gatewayKey = network.createKey().getPublicKey();
+        var acquirer = new Acquirer(List.of(gatewayKey));
+        acquirer.rotateKey(network.createKey().getPublicKey(), 1, 100);
+        assertThat(acquirer.hasRecentlyReplaced(gatewayKey, 2)).isTrue();
+
+        acquirer.rotateKey(network.createKey().getPublicKey(), 2, 101);
+
+        boolean listsMerchants = acquirer.hasRecentlyReplaced(gatewayKey, 3);
+        expectFailure(
+                "a second rotation stops payments until the gateways have the new key",
+                () -> assertThat(listsMerchants).isTrue());
+    }
+}
