@@ -1,14 +1,18 @@
-# A backup from before a total loss overwrites the shard map (open)
+# A backup from before a total loss overwrote the shard map
 
 **Found by** an independent tester (a model). An operator recovered with `init --after-total-loss`, and one node was later restored from a backup of before the loss. That node was elected and
 installed its old map on the others. At the next failover the operator stopped for good. No second vote was seen.
 
-**Cause.** The recovery starts a new Raft history with the group ID and the peer IDs of the lost one.
+**Cause.** The recovery started a new Raft history with the group ID and the peer IDs of the lost one.
 
-**Considered, not built.**
+**Fix.** The first node starts the recovery as the only voter, with a random disk ID, and the others join it as new disks do. An old disk therefore addresses peers that no longer exist.
+That ID is also the `Lineage`, which the leader gives to each node before it uses it. A node with another history halts, because the leader would otherwise add it as a replaced disk, with its foreign log.
+
+**Rejected.**
 
 - Another group ID: a node that joins later with a plain `init` cannot know it.
-- A fixed other disk ID for recoveries: it fails at the second recovery, and the leader would add the restored peer with its foreign log as a replaced disk.
-- The likely fix: one node starts the recovery as the only voter with a random disk ID, and the others join it. A peer that is not a voter discards its log and draws a new ID before it is added.
+- A fixed other disk ID for recoveries: it fails at the second recovery.
 
-**Test.** `ShardMapConsensusTest.diskFromBeforeATotalLossDoesNotReplaceTheNewMap`, expected to fail.
+**Cost.** A recovery needs all listed nodes to start, not three of four. `shard-map-peer` has format version 2. An operator that recovered under an earlier release has no lineage, and must delete its older backups.
+
+**Test.** `ShardMapConsensusTest.nodeOnADiskFromBeforeATotalLossHaltsAndLeavesTheNewMap`.

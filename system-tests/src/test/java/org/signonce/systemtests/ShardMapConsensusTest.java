@@ -1,7 +1,6 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import java.io.IOException;
@@ -16,6 +15,8 @@ import java.util.stream.Stream;
 import org.apache.ratis.server.raftlog.segmented.LogWriterStall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -175,20 +176,33 @@ class ShardMapConsensusTest {
         }
     }
 
-    @Test
-    void diskFromBeforeATotalLossDoesNotReplaceTheNewMap() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeOnADiskFromBeforeATotalLossHaltsAndLeavesTheNewMap(boolean isSecondLoss) throws Exception {
         try (var group = new ShardMapGroup(directory, 4)) {
-            group.startNodes(0, 1, 2);
-            long lostVersion = group.commitUpdates(3);
-            group.stopNodes(0, 1, 2);
-            group.initializeAfterTotalLoss(1, 2, 3);
-
-            group.startNodes(0, 1, 2);
-
+            if (isSecondLoss) {
+                group.initializeAfterTotalLoss(0, 1, 2, 3);
+            }
+            group.startNodes(0, 1, 2, 3);
+            group.waitForVoters(0, 1, 2, 3);
+            group.commitUpdates(2 * ShardMapGroup.SNAPSHOT_INTERVAL_ENTRIES);
+            group.stopNodes(0, 1, 2, 3);
+            group.backUpDisk(0);
+            group.initializeAfterTotalLoss(0, 1, 2, 3);
+            group.startNodes(0, 1, 2, 3);
+            group.waitForVoters(0, 1, 2, 3);
             long version = group.readMap().version();
-            expectFailure(
-                    "a backup from before a total loss can overwrite the shard map",
-                    () -> assertThat(version).isLessThan(lostVersion));
+
+            group.stopNodes(0);
+            group.restoreDisk(0);
+            group.startNodes(0);
+
+            waitUntil("n0 halts", () -> group.getPeer(0).environment().isStopped());
+            group.stopNodes(0);
+            group.replaceDisk(0);
+            group.startNodes(0);
+            group.waitForVoters(0, 1, 2, 3);
+            assertThat(group.readMap().version()).isEqualTo(version + 1);
         }
     }
 

@@ -182,6 +182,7 @@ final class ShardMapGroup implements AutoCloseable {
     }
 
     void waitForVoters(int... indexes) throws Exception {
+        readMap();
         List<String> expected = IntStream.of(indexes)
                 .mapToObj(index -> getPeer(index).store().getPeerId())
                 .sorted()
@@ -216,7 +217,8 @@ final class ShardMapGroup implements AutoCloseable {
         for (int index : indexes) {
             Directories.deleteRecursively(getDataDirectory(index));
             try (ProductionEnvironment environment = createBuilder(index).build()) {
-                environment.runOnLoop(() -> RatisShardMapStore.initializeGenesis(environment.getStorage(), map));
+                environment.runOnLoop(() -> RatisShardMapStore.initializeRecovery(
+                        environment.getStorage(), map, "n" + index, environment.getRandom()));
             }
         }
     }

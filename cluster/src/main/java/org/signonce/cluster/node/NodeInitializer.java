@@ -131,9 +131,11 @@ public final class NodeInitializer {
             case JOIN -> RatisShardMapStore.initializeJoining(storage, environment.getRandom());
             case GENESIS -> RatisShardMapStore.initializeGenesis(storage, createGenesisMap(context, addressesByName));
             case TOTAL_LOSS ->
-                RatisShardMapStore.initializeGenesis(
+                RatisShardMapStore.initializeRecovery(
                         storage,
-                        createGenesisMap(context, addressesByName).withAllShardsLost(environment.getWallMillis()));
+                        createGenesisMap(context, addressesByName).withAllShardsLost(environment.getWallMillis()),
+                        context.config().name(),
+                        environment.getRandom());
         }
         GuarantorNode.initialize(storage);
     }

@@ -13,24 +13,30 @@ import org.signonce.runtime.storage.Storage;
  * What {@code init} records about this data directory's Raft peer.
  *
  * @param genesisMap the first map, or null on a node that joins an existing group and learns the map from its leader
+ * @param lineageId see {@link Lineage}
  */
-record PeerIdentity(long diskId, @Nullable ShardMap genesisMap) {
+record PeerIdentity(long diskId, @Nullable ShardMap genesisMap, long lineageId) {
     private static final String SNAPSHOT_NAME = "shard-map-peer";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int VERSION_WITHOUT_LINEAGE = 1;
 
     static PeerIdentity load(Storage storage, NetworkId networkId) {
         byte[] bytes = storage.readSnapshot(SNAPSHOT_NAME)
                 .orElseThrow(() -> new MissingDataException(
                         "the data directory has no shard map peer; run 'signonce init' to join with an empty disk"));
         return new ByteReader(networkId, bytes).readFully(reader -> {
-            reader.expectVersion(SNAPSHOT_NAME, FORMAT_VERSION);
-            return new PeerIdentity(reader.readLong(), reader.readOptional(ShardMap::readFrom));
+            boolean hasLineage = reader.peekByte() != VERSION_WITHOUT_LINEAGE;
+            reader.expectVersion(SNAPSHOT_NAME, hasLineage ? FORMAT_VERSION : VERSION_WITHOUT_LINEAGE);
+            return new PeerIdentity(
+                    reader.readLong(),
+                    reader.readOptional(ShardMap::readFrom),
+                    hasLineage ? reader.readLong() : Lineage.ORIGINAL_ID);
         });
     }
 
     void save(Storage storage) {
         var writer = new ByteWriter().writeByte(FORMAT_VERSION).writeLong(diskId);
-        writer.writeOptional(genesisMap);
+        writer.writeOptional(genesisMap).writeLong(lineageId);
         storage.writeSnapshotBlocking(SNAPSHOT_NAME, writer.toByteArray());
     }
 
@@ -38,6 +44,9 @@ record PeerIdentity(long diskId, @Nullable ShardMap genesisMap) {
     List<Voter> listGenesisVoters(Voter self) {
         if (genesisMap == null) {
             return List.of();
+        }
+        if (lineageId != Lineage.ORIGINAL_ID) {
+            return List.of(self);
         }
         List<Voter> voters = genesisMap.nodes().stream()
                 .limit(VoterPolicy.VOTER_COUNT)

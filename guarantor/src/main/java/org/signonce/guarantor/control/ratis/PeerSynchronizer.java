@@ -71,14 +71,16 @@ final class PeerSynchronizer {
 
     private final Environment environment;
     private final RaftRegister register;
+    private final Lineage lineage;
     private final Duration voterTimeout;
     private final Map<String, NodeState> nodes = new TreeMap<>();
     private @Nullable ShardMap map;
     private boolean changePending;
 
-    PeerSynchronizer(Environment environment, RaftRegister register, Duration voterTimeout) {
+    PeerSynchronizer(Environment environment, RaftRegister register, Lineage lineage, Duration voterTimeout) {
         this.environment = environment;
         this.register = register;
+        this.lineage = lineage;
         this.voterTimeout = voterTimeout;
     }
 
@@ -135,6 +137,21 @@ final class PeerSynchronizer {
             return;
         }
         state.callPending = true;
+        if (lineage.getId() == Lineage.ORIGINAL_ID) {
+            sendMap(node, state, committed);
+            return;
+        }
+        environment.getNetwork().call(node.endpoint(), Lineage.JOIN, lineage.getId(), CALL_TIMEOUT, result -> {
+            if (result instanceof CallResult.Success) {
+                sendMap(node, state, committed);
+            } else {
+                state.callPending = false;
+                state.lastResponse = null;
+            }
+        });
+    }
+
+    private void sendMap(NodeEntry node, NodeState state, ShardMap committed) {
         boolean isCurrent = state.lastResponse != null && state.lastResponse.mapVersion() >= committed.version();
         var request = new Request(isCurrent ? null : committed);
         environment.getNetwork().call(node.endpoint(), SYNCHRONIZE, request, CALL_TIMEOUT, result -> {

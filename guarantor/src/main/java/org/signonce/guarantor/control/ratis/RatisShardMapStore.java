@@ -41,6 +41,7 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
     private final Voter self;
     private final RaftRegister register;
     private final PeerSynchronizer synchronizer;
+    private final Lineage lineage;
     private final SoleVoterCheck soleVoterCheck;
     private final List<Consumer<ShardMap>> listeners = new ArrayList<>();
     private @Nullable ShardMap latestMap;
@@ -74,18 +75,42 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
                 self,
                 identity.listGenesisVoters(self),
                 value -> learnMap(decodeMap(value)));
-        synchronizer = new PeerSynchronizer(environment, register, settings.voterTimeout());
-        soleVoterCheck = new SoleVoterCheck(environment, node.endpoint(), announcementSources);
+        lineage = new Lineage(environment, identity);
+        synchronizer = new PeerSynchronizer(environment, register, lineage, settings.voterTimeout());
+        ShardMap firstMap = identity.genesisMap();
+        // After a total loss, the announcement may name machines that no longer exist.
+        soleVoterCheck = firstMap != null
+                        && identity.lineageId() != Lineage.ORIGINAL_ID
+                        && firstMap.nodes().size() > 1
+                ? new SoleVoterCheck(
+                        environment,
+                        node.endpoint(),
+                        List.of(),
+                        firstMap.nodes().stream().map(NodeEntry::endpoint).toList())
+                : new SoleVoterCheck(environment, node.endpoint(), announcementSources, List.of());
     }
 
     /** Prepares a node of a new operator. Its first four nodes are the voters, and all get the same map. */
     public static void initializeGenesis(Storage storage, ShardMap genesisMap) {
-        new PeerIdentity(Voter.GENESIS_DISK_ID, genesisMap).save(storage);
+        new PeerIdentity(Voter.GENESIS_DISK_ID, genesisMap, Lineage.ORIGINAL_ID).save(storage);
     }
 
     /** Prepares a new or replaced disk, which takes no part in consensus until the leader adds it. */
     public static void initializeJoining(Storage storage, RandomGenerator random) {
-        new PeerIdentity(random.nextLong(1, Long.MAX_VALUE), null).save(storage);
+        new PeerIdentity(random.nextLong(1, Long.MAX_VALUE), null, Lineage.ORIGINAL_ID).save(storage);
+    }
+
+    /**
+     * Prepares a node after the loss of the shard map. The first node of {@code map} starts a new lineage, and the others
+     * join it. So no peer has an ID that a disk from before the loss could address.
+     */
+    public static void initializeRecovery(Storage storage, ShardMap map, String nodeId, RandomGenerator random) {
+        if (map.nodes().getFirst().nodeId().equals(nodeId)) {
+            long diskId = random.nextLong(1, Long.MAX_VALUE);
+            new PeerIdentity(diskId, map, diskId).save(storage);
+        } else {
+            initializeJoining(storage, random);
+        }
     }
 
     public void start() {
@@ -100,6 +125,7 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
                 .register(
                         SoleVoterCheck.COUNT_VOTERS,
                         (_, _, responder) -> register.countVoters(result -> result.sendTo(responder)));
+        lineage.start(register);
         register.start();
         tick();
     }

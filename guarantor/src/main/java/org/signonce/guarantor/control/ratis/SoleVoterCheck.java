@@ -39,16 +39,18 @@ final class SoleVoterCheck {
     private final Endpoint self;
     private final List<List<Endpoint>> announcementSources;
     private final Set<Endpoint> answeredNodes = new HashSet<>();
-    private @Nullable OperatorAnnouncement announcement;
+    private List<Endpoint> nodes;
+    private long serial;
     private long maxVoterCount;
     private boolean hasPassed;
 
-    /** All nodes of any one of {@code announcementSources} together know the newest announcement. */
-    SoleVoterCheck(Environment environment, Endpoint self, List<List<Endpoint>> announcementSources) {
+    /** All nodes of any one of {@code announcementSources} together know the newest announcement, which replaces {@code nodes}. */
+    SoleVoterCheck(
+            Environment environment, Endpoint self, List<List<Endpoint>> announcementSources, List<Endpoint> nodes) {
         this.environment = environment;
         this.self = self;
         this.announcementSources = announcementSources;
-        hasPassed = announcementSources.isEmpty();
+        this.nodes = nodes;
     }
 
     /** Returns why the node must not use its map, or null. */
@@ -57,7 +59,7 @@ final class SoleVoterCheck {
         if (hasPassed) {
             return null;
         }
-        if (announcementSources.stream().noneMatch(answeredNodes::containsAll)) {
+        if (!announcementSources.isEmpty() && announcementSources.stream().noneMatch(answeredNodes::containsAll)) {
             return "this node is the only voter of the shard map, and waits for the ledger or a gateway group to confirm that its operator has no other nodes";
         }
         if (maxVoterCount > 1) {
@@ -82,21 +84,20 @@ final class SoleVoterCheck {
     }
 
     private List<Endpoint> listSilentPeers() {
-        return announcement == null
-                ? List.of()
-                : announcement.operator().seedAddresses().stream()
-                        .map(address -> Endpoint.of(self.organization(), address))
-                        .filter(peer -> !peer.equals(self) && !answeredNodes.contains(peer))
-                        .toList();
+        return nodes.stream()
+                .filter(peer -> !peer.equals(self) && !answeredNodes.contains(peer))
+                .toList();
     }
 
     private void fetchAnnouncement(Endpoint source) {
         environment.getNetwork().call(source, AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO, CALL_TIMEOUT, result -> {
             if (result instanceof CallResult.Success<List<OperatorAnnouncement>>(var fetched)) {
                 for (OperatorAnnouncement next : fetched) {
-                    if (next.getOrganization().equals(self.organization())
-                            && (announcement == null || next.serial() > announcement.serial())) {
-                        announcement = next;
+                    if (next.getOrganization().equals(self.organization()) && next.serial() > serial) {
+                        serial = next.serial();
+                        nodes = next.operator().seedAddresses().stream()
+                                .map(address -> Endpoint.of(self.organization(), address))
+                                .toList();
                     }
                 }
             }
