@@ -7,7 +7,7 @@ import org.signonce.protocol.crypto.Hash;
 
 /**
  * Identifies a lock by its partition key and the first 128 bits of its ID. Two locks with equal keys share their records,
- * and the closure of one deletes those of both. Finding such a pair takes about 2^64 hashes.
+ * which can only cause refusals: each needs its own proof, and the ledger reports neither as closed.
  */
 public record LockKey(long partitionKey, long idHigh, long idLow) implements Encodable {
     public static LockKey of(long partitionKey, Hash lockId) {

@@ -297,6 +297,10 @@ final class LockSegment {
         return context.sequence > previousSequence;
     }
 
+    boolean hasRecentRecord(int slot, long nowSeconds) {
+        return !isInterval(slot) && getSettlementSeconds(decodeState(slot).getNewestRecordSeconds()) > nowSeconds;
+    }
+
     /** Returns the first time at which a record of {@code recordSeconds} is old. */
     private static long getSettlementSeconds(long recordSeconds) {
         return recordSeconds + LockState.EXACT_RETENTION_SECONDS + 1;

@@ -40,7 +40,7 @@ public final class RecordTable {
     private static final int MAX_SCANNED_SLOTS_PER_PAGE = 1 << 18;
 
     /** How much less a lock takes in a page than in its slot and the index. */
-    private static final int PAGE_SAVING_BYTES_PER_LOCK = 32;
+    private static final int PAGE_SAVING_BYTES_PER_LOCK = 40;
 
     private static final SlotArray EMPTY_SLOTS = new SlotArray(0, 0, new BlockPool());
 
@@ -138,11 +138,22 @@ public final class RecordTable {
                 && segment.getSlots().findSlot(key) != SlotArray.ABSENT;
     }
 
-    /** Returns the number that {@link #addProvenSpend} has stored for a lock, or {@link LockNumber#NONE}. */
-    public long getProvenNumber(LockKey key) {
+    /**
+     * Returns the number that {@link #addProvenSpend} has stored for the lock {@code lockId}, or {@link LockNumber#NONE}. An
+     * owner could find two IDs with one {@code key}, but not with a third equal word.
+     */
+    public long getProvenNumber(LockKey key, Hash lockId) {
         SlotArray slots = getSlots(key);
         int slot = slots.findSlot(key);
-        return slot == SlotArray.ABSENT ? LockNumber.NONE : slots.getLockNumber(slot);
+        return slot == SlotArray.ABSENT || slots.getProvenIdWord(slot) != lockId.word2()
+                ? LockNumber.NONE
+                : slots.getLockNumber(slot);
+    }
+
+    /** Names the lock to which the number of the latest {@link #addProvenSpend} under {@code key} belongs. */
+    public void setProvenId(LockKey key, Hash lockId) {
+        SlotArray slots = getSlots(key);
+        slots.setProvenIdWord(slots.findSlot(key), lockId.word2());
     }
 
     public boolean isClosed(long lockNumber) {
@@ -232,17 +243,18 @@ public final class RecordTable {
             switch (settlement) {
                 case LockSettlement.Spent spent ->
                     coalesceLock(spent.lock(), spent.spentRanges(), settlements.timeSeconds(), LockState.UNLIMITED);
-                case LockSettlement.Closed closed -> closeLock(closed);
+                case LockSettlement.Closed closed -> closeLock(closed, settlements.timeSeconds());
             }
         }
     }
 
-    private void closeLock(LockSettlement.Closed closed) {
+    private void closeLock(LockSettlement.Closed closed, long timeSeconds) {
         for (long lockNumber : closed.lockNumbers()) {
             closedLocks.addNumber(lockNumber, closed.fallbackTimeMillis());
         }
         int slot = getSlots(closed.lock()).findSlot(closed.lock());
-        if (slot != SlotArray.ABSENT) {
+        // A recent record may belong to another lock with this key, which the ledger did not have yet.
+        if (slot != SlotArray.ABSENT && !getOrCreateSegment(closed.lock()).hasRecentRecord(slot, timeSeconds)) {
             getOrCreateSegment(closed.lock()).removeSlot(slot);
         }
     }

@@ -27,7 +27,11 @@ final class SlotArray {
 
     private static final int NEXT_OFFSET = 6;
     private static final int COVERED_AMOUNT = 7;
-    private static final int STRIDE = 8;
+
+    /** The third word of the ID of the lock whose proof stated {@link #LOCK_NUMBER}. */
+    private static final int PROVEN_ID_WORD = 8;
+
+    private static final int STRIDE = 9;
     private static final long FREE_SEQUENCE = -1;
     private static final int FALLBACK_TIME_BITS = Long.SIZE - KEY_BITS;
     /** Stands for every time from the year 2109 on. */
@@ -167,6 +171,14 @@ final class SlotArray {
 
     long getLockNumber(int slot) {
         return get(slot, LOCK_NUMBER);
+    }
+
+    long getProvenIdWord(int slot) {
+        return get(slot, PROVEN_ID_WORD);
+    }
+
+    void setProvenIdWord(int slot, long word) {
+        set(slot, PROVEN_ID_WORD, word);
     }
 
     void setLockNumber(int slot, long lockNumber) {

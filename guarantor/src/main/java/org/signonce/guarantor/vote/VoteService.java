@@ -168,7 +168,7 @@ public final class VoteService {
         @Nullable RefusalCode[] deferredRefusals = new RefusalCode[payments.size()];
         for (int index = 0; index < payments.size(); index++) {
             Payment payment = payments.get(index);
-            long[] provenNumbers = findProvenNumbers(spends.get(index));
+            long[] provenNumbers = findProvenNumbers(payment, spends.get(index));
             long[] lockNumbers = provenNumbers == null ? readLockNumbers(payment) : provenNumbers;
             RefusalCode refusal = isSuspended.test(payment.spend().committeeId())
                     ? RefusalCode.UNAVAILABLE
@@ -220,11 +220,13 @@ public final class VoteService {
      * Returns the numbers of the locks of {@code spend} if this process has verified a proof of each, otherwise null.
      * Records alone do not replace a proof, because they may be the remains of a closed lock.
      */
-    private long @Nullable [] findProvenNumbers(SpendRecord spend) {
+    private long @Nullable [] findProvenNumbers(Payment payment, SpendRecord spend) {
         long[] lockNumbers = new long[spend.ranges().size()];
         for (int index = 0; index < lockNumbers.length; index++) {
-            lockNumbers[index] =
-                    store.getTable().getProvenNumber(spend.ranges().get(index).lock());
+            lockNumbers[index] = store.getTable()
+                    .getProvenNumber(
+                            spend.ranges().get(index).lock(),
+                            payment.spend().inputs().get(index).lockId());
             if (lockNumbers[index] == LockNumber.NONE) {
                 return null;
             }
@@ -267,6 +269,12 @@ public final class VoteService {
                 recordReversal(spend, pending.lockNumbers()[index], pending.refusals()[index], spends, refusingRecords);
             } else if (pending.refusals()[index] == null) {
                 store.getTable().addProvenSpend(spend, pending.lockNumbers()[index], timeSeconds);
+                for (int input = 0; input < spend.ranges().size(); input++) {
+                    store.getTable()
+                            .setProvenId(
+                                    spend.ranges().get(input).lock(),
+                                    payment.spend().inputs().get(input).lockId());
+                }
                 spends.add(spend);
             }
         }

@@ -1,7 +1,6 @@
 package org.signonce.guarantor.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -119,11 +118,23 @@ class RecordTableTest {
         var range = new SpendRecord.Range(LockKey.of(1, new Hash(2, 3, 4, 5)), 1, 0, 10);
         source.addProvenSpend(new SpendRecord(Hash.createRandom(random), List.of(range)), new long[] {7}, 0);
 
-        long provenNumber = source.getProvenNumber(LockKey.of(1, new Hash(2, 3, 6, 7)));
+        source.setProvenId(range.lock(), new Hash(2, 3, 4, 5));
 
-        expectFailure(
-                "two locks whose IDs share 128 bits can get a second vote",
-                () -> assertThat(provenNumber).isEqualTo(LockNumber.NONE));
+        assertThat(source.getProvenNumber(range.lock(), new Hash(2, 3, 4, 5))).isEqualTo(7);
+        assertThat(source.getProvenNumber(range.lock(), new Hash(2, 3, 6, 7))).isEqualTo(LockNumber.NONE);
+    }
+
+    /** The record is of another lock with the same key, which was funded after the ledger's answer. */
+    @Test
+    void closureKeepsARecordThatIsNotOldAtItsTime() {
+        var range = new SpendRecord.Range(keys.getFirst(), 1, 0, 10);
+        source.addSpend(new SpendRecord(Hash.createRandom(random), List.of(range)), 1_000);
+
+        source.applySettlements(
+                new LogEntry.Settlements(1_001, List.of(new LockSettlement.Closed(range.lock(), 1, List.of(7L)))));
+
+        assertThat(source.isClosed(7)).isTrue();
+        assertThat(source.findConflictingLock(range, Hash.createRandom(random))).isNotNull();
     }
 
     @Test
@@ -206,7 +217,7 @@ class RecordTableTest {
                         .toList()));
         copyPass(KeyRange.ALL, 0, () -> {});
 
-        assertThat(List.of(source, target)).allMatch(table -> table.getLiveBytes() <= 80L * keys.size());
+        assertThat(List.of(source, target)).allMatch(table -> table.getLiveBytes() <= 88L * keys.size());
         assertOffsets(target, _ -> true);
         addRandomSpends(1_000);
         assertOffsets(source, _ -> true);
@@ -223,7 +234,8 @@ class RecordTableTest {
                 () -> random.ints(3, 0, keys.size()).forEach(index -> {
                     closedKeys.add(keys.get(index));
                     source.applySettlements(new LogEntry.Settlements(
-                            0, List.of(new LockSettlement.Closed(keys.get(index), 100, List.of(1 + 10_000L * index)))));
+                            61,
+                            List.of(new LockSettlement.Closed(keys.get(index), 100, List.of(1 + 10_000L * index)))));
                 }));
 
         assertThat(IntStream.range(0, keys.size()).filter(index -> target.findLock(keys.get(index)) == null))

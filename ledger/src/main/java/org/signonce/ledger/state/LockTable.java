@@ -126,8 +126,13 @@ final class LockTable {
                 : getEntry(row);
     }
 
+    /** Returns null if {@code lock} also refers to another lock, because a guarantor would delete the records of both. */
     @Nullable
     LockEntry findClosed(LockReference lock) {
+        if (findSpentCoins(lock) != null
+                || historyIndex.isPrefixAmbiguous(HistoryIndex.Kind.CLOSED_LOCK, lock.idWord0(), lock.idWord1())) {
+            return null;
+        }
         LockEntry entry = historyIndex.findByPrefix(
                 HistoryIndex.Kind.CLOSED_LOCK, lock.idWord0(), lock.idWord1(), LockEntry::readFrom);
         return entry != null && hasNamedCommittee(entry, lock) ? entry : null;

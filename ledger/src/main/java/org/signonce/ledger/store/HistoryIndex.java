@@ -97,6 +97,17 @@ public final class HistoryIndex {
         return find(kind, word0, key -> key.word0() == word0 && key.word1() == word1, valueReader);
     }
 
+    /** Returns whether two different keys start with these 128 bits. */
+    public boolean isPrefixAmbiguous(Kind kind, long word0, long word1) {
+        Hash newestKey = findByPrefix(
+                kind,
+                word0,
+                word1,
+                reader -> Hash.CODEC.decode(networkId, reader.copySince(reader.getPosition() - Hash.BYTES)));
+        Predicate<Hash> isOtherKey = key -> key.word0() == word0 && key.word1() == word1 && !key.equals(newestKey);
+        return newestKey != null && find(kind, word0, isOtherKey, reader -> reader) != null;
+    }
+
     /** Loads what {@link #find} will read. */
     public void prefetch(Kind kind, Hash key) {
         find(kind, key, reader -> reader);
