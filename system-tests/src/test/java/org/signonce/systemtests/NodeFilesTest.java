@@ -20,12 +20,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Topology;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.runtime.config.Json;
 
-/** What {@code cluster generate} writes, and what {@code init} and {@code start} refuse. No node runs. */
+/** What {@code cluster generate} writes, and what {@code init} and {@code start} refuse. */
 class NodeFilesTest {
     @TempDir
     Path directory;
@@ -121,6 +122,24 @@ class NodeFilesTest {
                     local.getDeployment().getNodesDirectory().resolve("operator-0-0"));
 
             assertThat(output).contains("exit code 2");
+        }
+    }
+
+    @Test
+    void guarantorWithAChangedAddressNamesTheRecordedOne() throws Exception {
+        Topology topology =
+                Topology.builder().operators(1).committeeSize(1).threshold(1).build();
+        try (LocalCluster local = LocalCluster.create(directory.resolve("local"), topology)) {
+            NodeSpec node = local.getDeployment().getNode("operator-0-1");
+            Path file = local.getDeployment().getConfigFile(node);
+            String address = node.toEndpoint().toAddress();
+            Files.writeString(file, Files.readString(file).replace(address, node.host() + ":" + node.servicePort()));
+
+            local.startNode(node);
+
+            ClusterExtension.waitUntil(
+                    "the node names its recorded address",
+                    () -> String.valueOf(NodeProbe.fetchUnreadyReason(node)).contains(address));
         }
     }
 

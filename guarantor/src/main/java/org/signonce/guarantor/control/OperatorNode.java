@@ -12,13 +12,9 @@ import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
-import org.signonce.runtime.rpc.Endpoint;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A complete guarantor process: the shard member, its peer of the shard map, and the controller. */
 public final class OperatorNode implements Node {
-    private static final Logger LOG = LoggerFactory.getLogger(OperatorNode.class);
 
     private final Environment environment;
     private final Node member;
@@ -26,7 +22,6 @@ public final class OperatorNode implements Node {
     private final Controller controller;
     private final AdminService adminService;
     private @Nullable ShardMap map;
-    private @Nullable String addressMismatch;
 
     /** Combines {@code member} with the {@code store} that it was created with. */
     public OperatorNode(
@@ -46,7 +41,7 @@ public final class OperatorNode implements Node {
     @Override
     public void start() {
         member.start();
-        store.subscribe(this::adoptMap);
+        store.subscribe(learned -> map = learned);
         store.start();
         controller.start();
         adminService.register(environment.getNetwork());
@@ -70,15 +65,18 @@ public final class OperatorNode implements Node {
 
     @Override
     public @Nullable String findUnreadyReason() {
-        if (addressMismatch != null) {
-            return addressMismatch;
+        String recordedAddress = store.getRecordedAddress();
+        if (map == null
+                && !recordedAddress.equals(adminService.self().endpoint().toAddress())) {
+            return "the shard map has this node at %s; restore that address, or run 'signonce node replace'"
+                    .formatted(recordedAddress);
         }
         String storeReason = store.findUnreadyReason();
         if (storeReason != null) {
             return storeReason;
         }
         if (map == null || map.shards().stream().anyMatch(ShardConfiguration::isGenesis)) {
-            return "waiting for the shard map: start the operator's other nodes, and check that 'signonce node list' has this one";
+            return "waiting for the shard map: start the operator's other nodes, and check that 'signonce node list' has this one at its address";
         }
         return member.findUnreadyReason();
     }
@@ -101,19 +99,5 @@ public final class OperatorNode implements Node {
     public void stop(Runnable onStopped) {
         controller.stop();
         store.stop(() -> member.stop(onStopped));
-    }
-
-    private void adoptMap(ShardMap learned) {
-        map = learned;
-        NodeEntry self = adminService.self();
-        Endpoint expected = learned.findNode(self.nodeId()).orElse(self).endpoint();
-        String mismatch = expected.equals(self.endpoint())
-                ? null
-                : "the shard map has this node at %s, and its address is %s; restore that address, or run 'signonce node replace'"
-                        .formatted(expected.toAddress(), self.endpoint().toAddress());
-        if (mismatch != null && addressMismatch == null) {
-            LOG.error("Not ready: {}", mismatch);
-        }
-        addressMismatch = mismatch;
     }
 }

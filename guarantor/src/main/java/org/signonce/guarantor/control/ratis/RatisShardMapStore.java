@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.control.ratis.RegisterStateMachine.Outcome;
 import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
@@ -164,6 +165,15 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
     /** Returns the peer IDs of the voters, as far as this node knows. */
     public List<String> listVoterIds() {
         return register.listVoters().stream().map(Voter::getPeerId).sorted().toList();
+    }
+
+    /** Returns this node's address among the current or the first voters, or its configured one if it is in neither. */
+    public String getRecordedAddress() {
+        return Stream.concat(register.listVoters().stream(), identity.listGenesisVoters(self).stream())
+                .filter(voter -> voter.nodeId().equals(self.nodeId()))
+                .findFirst()
+                .orElse(self)
+                .address();
     }
 
     public String getPeerId() {
