@@ -1,30 +1,45 @@
 package org.signonce.runtime.disk;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.CorruptDataException;
+import org.signonce.runtime.storage.Disk;
+import org.signonce.runtime.storage.DiskFile;
+import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.MissingDataException;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
 /**
- * A snapshot beside a log that has no replica, which records how much of the log was durable. The log alone cannot tell
- * a damaged last commit, a truncated segment or a deleted one from a write that never finished. Used on the event loop.
+ * A file beside a log that has no replica, which records how much of the log was durable. The log alone cannot tell a
+ * damaged last commit, a truncated segment or a deleted one from a write that never finished. Used on the event loop.
  *
- * <p>No write to the log waits for the seal, so after a crash the last {@link #UPDATE_DELAY} is not covered.
+ * <p>The file is overwritten in place. It is smaller than a sector, so an update is atomic and needs no free space.
  */
 public final class LogSeal {
     public static final Duration UPDATE_DELAY = Duration.ofSeconds(5);
 
-    private static final byte VERSION = 1;
-    private static final int SEAL_BYTES = 1 + Long.BYTES;
+    /** A seal of version 1 is a snapshot, which remains valid as a lower bound. */
+    private static final byte SNAPSHOT_VERSION = 1;
+
+    private static final byte VERSION = 2;
+    private static final int CONTENT_BYTES = 1 + Long.BYTES;
+    private static final int SEAL_BYTES = CONTENT_BYTES + Integer.BYTES;
 
     private final Environment environment;
-    private final String sealName;
+    private final String fileName;
     private final RecordLog log;
+    private final DiskFile file;
+    private final IoQueue writeQueue;
+    private List<Runnable> waiters = new ArrayList<>();
     private long sealedPosition;
     private boolean isUpdateScheduled;
+    private boolean isWriting;
 
     /**
      * Opens the log, or creates it if neither it nor its seal exists.
@@ -34,10 +49,13 @@ public final class LogSeal {
      */
     public LogSeal(Environment environment, String logName) {
         this.environment = environment;
-        this.sealName = logName + "-seal";
+        this.fileName = logName + ".seal";
         Storage storage = environment.getStorage();
-        sealedPosition =
-                storage.readSnapshot(sealName).map(this::decodePosition).orElse(0L);
+        sealedPosition = Math.max(
+                DiskStorage.callBlocking(() -> readPosition(storage.getDisk())),
+                storage.readSnapshot(logName + "-seal")
+                        .map(LogSeal::decodeSnapshot)
+                        .orElse(0L));
         log = sealedPosition > 0 || storage.listLogs().contains(logName)
                 ? storage.openLog(logName)
                 : storage.createLog(logName);
@@ -45,6 +63,8 @@ public final class LogSeal {
             throw new CorruptDataException("log %s ends at position %d, but was durable up to position %d"
                     .formatted(logName, log.getEndPosition(), sealedPosition));
         }
+        file = DiskStorage.callBlocking(() -> openFile(storage.getDisk()));
+        writeQueue = storage.createIoQueue();
         if (log.getEndPosition() > sealedPosition) {
             scheduleUpdate();
         }
@@ -54,7 +74,7 @@ public final class LogSeal {
         return log;
     }
 
-    /** Call this after each append. */
+    /** Call this after an append for which no {@link #update} waits. */
     public void scheduleUpdate() {
         if (!isUpdateScheduled) {
             isUpdateScheduled = true;
@@ -65,28 +85,93 @@ public final class LogSeal {
         }
     }
 
-    /** Runs {@code onDurable} when all records appended so far are durable and sealed. Call this before closing. */
+    /** Runs {@code onDurable} when all records appended so far are durable and sealed. Act on a record only then. */
     public void update(Runnable onDurable) {
         log.awaitDurable(() -> {
-            long position = log.getDurablePosition();
-            if (position == sealedPosition) {
-                onDurable.run();
-                return;
+            waiters.add(onDurable);
+            if (!isWriting) {
+                isWriting = true;
+                // Deferred, so that the waiters of one group commit share one write.
+                environment.execute(this::writeSeal);
             }
-            byte[] seal = ByteBuffer.allocate(SEAL_BYTES)
-                    .put(VERSION)
-                    .putLong(position)
-                    .array();
-            environment.getStorage().writeSnapshot(sealName, seal, () -> {
-                sealedPosition = position;
-                onDurable.run();
-            });
         });
     }
 
-    private long decodePosition(byte[] seal) {
-        if (seal.length != SEAL_BYTES || seal[0] != VERSION) {
-            throw new CorruptDataException("snapshot %s is not a seal of version %d".formatted(sealName, VERSION));
+    private void writeSeal() {
+        List<Runnable> covered = waiters;
+        waiters = new ArrayList<>();
+        long position = log.getDurablePosition();
+        if (position == sealedPosition) {
+            finishWrite(covered);
+            return;
+        }
+        writeQueue.submit(() -> tryWritePosition(position), failure -> {
+            // The records take effect at the next opening even without their seal, so their callers must learn of them.
+            sealedPosition = position;
+            finishWrite(covered);
+            failure.ifPresent(cause -> environment.halt("cannot write " + fileName, cause));
+        });
+    }
+
+    private void finishWrite(List<Runnable> covered) {
+        covered.forEach(Runnable::run);
+        isWriting = !waiters.isEmpty();
+        if (isWriting) {
+            environment.execute(this::writeSeal);
+        }
+    }
+
+    private Optional<IOException> tryWritePosition(long position) {
+        try {
+            writePosition(file, position);
+            return Optional.empty();
+        } catch (IOException exception) {
+            return Optional.of(exception);
+        }
+    }
+
+    private DiskFile openFile(Disk disk) throws IOException {
+        if (!disk.exists(fileName)) {
+            String temporaryName = fileName + SnapshotFile.TEMPORARY_SUFFIX;
+            try (DiskFile temporary = disk.open(temporaryName)) {
+                writePosition(temporary, sealedPosition);
+            }
+            disk.rename(temporaryName, fileName);
+            disk.syncDirectory();
+        }
+        return disk.open(fileName);
+    }
+
+    private long readPosition(Disk disk) throws IOException {
+        try (DiskFile existing = disk.openExisting(fileName)) {
+            if (existing == null) {
+                return 0;
+            }
+            ByteBuffer seal = ByteBuffer.allocate(SEAL_BYTES);
+            existing.read(0, seal);
+            long position = seal.getLong(1);
+            if (!seal.flip().equals(encodeSeal(position))) {
+                throw new CorruptDataException(
+                        "%s is damaged, or not a seal of version %d".formatted(fileName, VERSION));
+            }
+            return position;
+        }
+    }
+
+    private static void writePosition(DiskFile target, long position) throws IOException {
+        target.write(0, encodeSeal(position));
+        target.sync();
+    }
+
+    private static ByteBuffer encodeSeal(long position) {
+        byte[] bytes = new byte[SEAL_BYTES];
+        ByteBuffer seal = ByteBuffer.wrap(bytes).put(VERSION).putLong(position);
+        return seal.putInt(Segment.computeChecksum(bytes, CONTENT_BYTES)).flip();
+    }
+
+    private static long decodeSnapshot(byte[] seal) {
+        if (seal.length != CONTENT_BYTES || seal[0] != SNAPSHOT_VERSION) {
+            throw new CorruptDataException("a seal snapshot is not of version " + SNAPSHOT_VERSION);
         }
         return ByteBuffer.wrap(seal).getLong(1);
     }

@@ -215,8 +215,18 @@ final class SegmentSet {
         for (byte[] payload : payloads) {
             segment.encodeRecord(groupBuffer, position, payload);
         }
-        segment.file().write(segment.toFileOffset(position), groupBuffer.flip());
-        segment.file().sync();
+        try {
+            segment.file().write(segment.toFileOffset(position), groupBuffer.flip());
+            segment.file().sync();
+        } catch (IOException failure) {
+            // Recovery would keep the complete records of a commit whose callers were told that it failed.
+            try {
+                truncateFrom(position);
+            } catch (IOException truncationFailure) {
+                failure.addSuppressed(truncationFailure);
+            }
+            throw failure;
+        }
     }
 
     /** Returns whether a record below {@code limitPosition} starts at {@code position}. */
