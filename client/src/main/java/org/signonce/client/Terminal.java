@@ -88,6 +88,9 @@ public final class Terminal implements AutoCloseable {
 
     /** Decides the tap. The result is final: the shopper pays if it is accepted, and otherwise does not. */
     public TapResult submit(Tap tap, Payment payment, Duration timeout) {
+        if (!tap.getCredential().equals(credential)) {
+            throw new IllegalArgumentException("tap was issued with another credential: " + tap.getCredential());
+        }
         return loop.environment().await(callback -> host.submit(tap, payment, timeout, callback));
     }
 
@@ -131,11 +134,12 @@ public final class Terminal implements AutoCloseable {
                 () -> Futures.<Boolean>capture(callback -> host.awaitReversals(() -> callback.accept(true))), timeout);
     }
 
+    /** Waits for the results of the taps in flight. Pending reversals resume at the next {@link #open}. */
     @Override
-    public void close() {
+    public synchronized void close() {
         try (ProductionEnvironment environment = loop.environment()) {
             if (!environment.isStopped()) {
-                environment.<Boolean>await(callback -> host.awaitDurable(() -> callback.accept(true)));
+                environment.<Boolean>await(callback -> host.close(() -> callback.accept(true)));
             }
         }
     }

@@ -60,11 +60,20 @@ public final class GatewayRouter {
 
     /** Returns the best gateway that is not in {@code excluded}, or null if all are. */
     public @Nullable Endpoint selectGateway(long partitionKey, List<Endpoint> excluded) {
+        return selectAmongNearest(countEligibleLinks(), partitionKey, excluded);
+    }
+
+    /** Continues with the distant gateways once the near ones are excluded, even if those still take payments. */
+    public @Nullable Endpoint selectAmongAll(long partitionKey, List<Endpoint> excluded) {
+        Endpoint gateway = selectGateway(partitionKey, excluded);
+        return gateway != null ? gateway : selectAmongNearest(orderedLinks.size(), partitionKey, excluded);
+    }
+
+    private @Nullable Endpoint selectAmongNearest(int eligibleCount, long partitionKey, List<Endpoint> excluded) {
         lastUseMillis = environment.getMonotonicMillis();
         int firstIndex = directory.getRangeIndex(partitionKey, preferredCount);
         GatewayLink best = null;
         int bestCost = Integer.MAX_VALUE;
-        int eligibleCount = countEligibleLinks();
         for (int offset = 0; offset < eligibleCount && bestCost > 0; offset++) {
             GatewayLink link =
                     orderedLinks.get(offset < preferredCount ? (firstIndex + offset) % preferredCount : offset);

@@ -7,10 +7,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.disk.LogSeal;
@@ -19,14 +21,28 @@ import org.signonce.runtime.storage.RecordLog;
 /**
  * The durable set of intents: spends that may have left the terminal and are neither accepted nor reversed.
  *
- * <p>A record is a version byte and a sequence of entries, each {@code OPEN signedSpend} or {@code CLOSE intentId}. An
- * intent's ID is the log position of its entry, so the oldest open ID also bounds what may be deleted.
+ * <p>A record is a version byte and a sequence of entries: {@code OPEN networkId seeds signedSpend}, {@code FAIL intentId} or
+ * {@code CLOSE intentId}. In version 1, {@code OPEN} has only the spend. An intent's ID is the log position of its entry, so
+ * the oldest open ID also bounds what may be deleted.
+ *
+ * <p>One record is written at a time, so a write that fails and halts the terminal cannot suppress the report of an
+ * acceptance that is already durable.
  */
 final class IntentLog {
     private static final String LOG_NAME = "intents";
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int OPEN_TAG = 1;
     private static final int CLOSE_TAG = 2;
+    private static final int FAIL_TAG = 3;
+    private static final int MAX_SEED_COUNT = 2;
+
+    /**
+     * An open intent of an earlier process.
+     *
+     * @param networkId null in a record of version 1
+     * @param seeds those of the {@link SuccessorIds} that would prove its acceptance; empty if the tap is known to have failed
+     */
+    record Intent(SignedSpend signedSpend, @Nullable NetworkId networkId, List<Hash> seeds) {}
 
     private final Environment environment;
     private final LogSeal seal;
@@ -36,6 +52,7 @@ final class IntentLog {
     private final ByteWriter record = new ByteWriter();
     private List<Runnable> callbacks = new ArrayList<>();
     private long nextFlushNanos;
+    private boolean isFlushPending;
 
     IntentLog(Environment environment, long flushIntervalMicros) {
         this.environment = environment;
@@ -46,18 +63,25 @@ final class IntentLog {
     }
 
     /** Returns the intents that earlier processes left open, by ID. */
-    Map<Long, SignedSpend> recover(NetworkId networkId) {
-        Map<Long, SignedSpend> intents = new LinkedHashMap<>();
+    Map<Long, Intent> recover(NetworkId networkId) {
+        Map<Long, Intent> intents = new LinkedHashMap<>();
         log.replay(log.getStartPosition(), entry -> {
             ByteReader reader = new ByteReader(networkId, entry.payload());
-            reader.expectVersion("intent record", VERSION);
+            int version = reader.readByte();
+            if (version < 1 || version > VERSION) {
+                throw new DecodeException("intent record version=%d is not in [1, %d]".formatted(version, VERSION));
+            }
             while (reader.getRemaining() > 0) {
                 long intentId = entry.position() + reader.getPosition();
                 int tag = reader.readByte();
                 switch (tag) {
-                    case OPEN_TAG -> intents.put(intentId, SignedSpend.readFrom(reader));
+                    case OPEN_TAG -> intents.put(intentId, readIntent(reader, version));
                     case CLOSE_TAG -> intents.remove(reader.readVarint());
-                    default -> throw new DecodeException("intent entry tag must be 1 or 2, got " + tag);
+                    case FAIL_TAG ->
+                        intents.computeIfPresent(
+                                reader.readVarint(),
+                                (_, intent) -> new Intent(intent.signedSpend(), intent.networkId(), List.of()));
+                    default -> throw new DecodeException("intent entry tag must be in [1, 3], got " + tag);
                 }
             }
         });
@@ -65,11 +89,20 @@ final class IntentLog {
         return intents;
     }
 
+    private static Intent readIntent(ByteReader reader, int version) {
+        if (version == 1) {
+            return new Intent(SignedSpend.readFrom(reader), null, List.of());
+        }
+        var networkId = new NetworkId(Hash.readFrom(reader));
+        List<Hash> seeds = reader.readList("seed count", MAX_SEED_COUNT, Hash::readFrom);
+        return new Intent(SignedSpend.readFrom(reader), networkId, seeds);
+    }
+
     /** Returns the new intent's ID. */
-    long openIntent(SignedSpend signedSpend, Runnable onDurable) {
+    long openIntent(NetworkId networkId, SignedSpend signedSpend, List<Hash> seeds, Runnable onDurable) {
         beginEntry(onDurable);
         long intentId = log.getEndPosition() + record.size();
-        record.writeByte(OPEN_TAG).write(signedSpend);
+        record.writeByte(OPEN_TAG).write(networkId).writeList(seeds).write(signedSpend);
         openIds.add(intentId);
         return intentId;
     }
@@ -80,37 +113,53 @@ final class IntentLog {
         openIds.remove(intentId);
     }
 
+    /** Records that the tap can no longer be accepted. The intent stays open. */
+    void markFailed(long intentId) {
+        beginEntry(() -> {});
+        record.writeByte(FAIL_TAG).writeVarint(intentId);
+    }
+
     /** Runs {@code onDurable} when all entries so far are durable and sealed. */
     void awaitDurable(Runnable onDurable) {
-        flush();
-        seal.update(onDurable);
+        if (callbacks.isEmpty()) {
+            seal.update(onDurable);
+        } else {
+            callbacks.add(onDurable);
+        }
     }
 
     private void beginEntry(Runnable onDurable) {
         if (callbacks.isEmpty()) {
             record.reset().writeByte(VERSION);
-            long delayNanos = nextFlushNanos - environment.getMonotonicNanos();
-            if (delayNanos > 0) {
-                environment.schedule(Duration.ofNanos(delayNanos), this::flush);
-            } else {
-                environment.execute(this::flush);
-            }
         }
         callbacks.add(onDurable);
+        scheduleFlush();
+    }
+
+    private void scheduleFlush() {
+        if (isFlushPending || callbacks.isEmpty()) {
+            return;
+        }
+        isFlushPending = true;
+        long delayNanos = nextFlushNanos - environment.getMonotonicNanos();
+        if (delayNanos > 0) {
+            environment.schedule(Duration.ofNanos(delayNanos), this::flush);
+        } else {
+            environment.execute(this::flush);
+        }
     }
 
     private void flush() {
-        if (callbacks.isEmpty()) {
-            return;
-        }
         List<Runnable> flushed = callbacks;
         callbacks = new ArrayList<>(flushed.size());
         nextFlushNanos = environment.getMonotonicNanos() + flushIntervalNanos;
         long retainedPosition = openIds.isEmpty() ? log.getEndPosition() : openIds.getFirst();
-        log.append(record.toByteArray(), () -> {
+        log.append(record.toByteArray());
+        seal.update(() -> {
             flushed.forEach(Runnable::run);
             log.deleteBefore(retainedPosition);
+            isFlushPending = false;
+            scheduleFlush();
         });
-        seal.scheduleUpdate();
     }
 }

@@ -52,11 +52,14 @@ final class ReversalQueue {
     private final BiConsumer<Reversal, SettlementOutcome> onFinished;
     private final Backoff backoff;
     private final ArrayDeque<EncodedReversal> queue = new ArrayDeque<>();
-    /** The gateways that have failed a request for a reason of their own since the queue was last empty. */
+    /** The gateways that have failed a round since the queue was last empty. */
     private final List<Endpoint> failedGateways = new ArrayList<>();
 
     private int inFlightCount;
     private int receiptCount;
+    private boolean hasRoundFailed;
+    /** Whether one of {@link #failedGateways} lacks the current reversal key or revocations. */
+    private boolean isGatewayOutdated;
 
     /** Twice the receipts of the last round, so that a gateway decodes little that it must refuse. */
     private int maxRoundSize = FIRST_ROUND_SIZE;
@@ -118,6 +121,7 @@ final class ReversalQueue {
         }
         inFlightCount = batch.size();
         receiptCount = 0;
+        hasRoundFailed = false;
         Endpoint gateway =
                 selectGateway(batch.getFirst().request().signedSpend().spend().partitionKey());
         client.reverseTaps(
@@ -129,11 +133,14 @@ final class ReversalQueue {
 
     /** Once every gateway has failed, the fault is probably elsewhere, and all are tried again in order. */
     private Endpoint selectGateway(long partitionKey) {
-        Endpoint gateway = router.selectGateway(partitionKey, failedGateways);
+        // Silence and overload do not count, because the handshakes with further gateways would overload those too.
+        Endpoint gateway = isGatewayOutdated
+                ? router.selectAmongAll(partitionKey, failedGateways)
+                : router.selectGateway(partitionKey, failedGateways);
         if (gateway != null) {
             return gateway;
         }
-        failedGateways.clear();
+        clearFailures();
         return selectGateway(partitionKey);
     }
 
@@ -147,15 +154,17 @@ final class ReversalQueue {
             receiptCount++;
             onFinished.accept(reversal, outcome);
         } else {
-
-            if ((refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.UNAUTHENTICATED)
-                    && !failedGateways.contains(gateway)) {
-                failedGateways.add(gateway);
-            }
+            hasRoundFailed |= refusal != RefusalCode.OVERLOADED;
+            isGatewayOutdated |=
+                    refusal == RefusalCode.REVERSAL_KEY_UNREGISTERED || refusal == RefusalCode.UNAUTHENTICATED;
             queue.addLast(
                     new EncodedReversal(reversal.intentId(), reversal.request().encode()));
         }
         if (--inFlightCount == 0) {
+            // A gateway that refuses only the excess of a round is making progress.
+            if (hasRoundFailed || receiptCount == 0) {
+                failedGateways.add(gateway);
+            }
             finishRound();
         }
     }
@@ -168,7 +177,7 @@ final class ReversalQueue {
             backoff.reset();
         }
         if (queue.isEmpty()) {
-            failedGateways.clear();
+            clearFailures();
         }
         if (continuesAtOnce) {
             sendRound();
@@ -176,5 +185,10 @@ final class ReversalQueue {
             isRoundPending = false;
             scheduleRound();
         }
+    }
+
+    private void clearFailures() {
+        failedGateways.clear();
+        isGatewayOutdated = false;
     }
 }

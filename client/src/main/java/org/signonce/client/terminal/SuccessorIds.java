@@ -1,86 +1,121 @@
 package org.signonce.client.terminal;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.signonce.protocol.PaymentId;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.runtime.Environment;
-import org.signonce.runtime.rpc.CallResult;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Lets the network prove that a terminal accepted a tap. The payment IDs that follow a logged acceptance are derived from it, so
- * an outdated copy of the log, in which that tap is still open, finds one of them on the ledger and does not reverse the tap.
- * Nothing is stored, so no copy or restart can issue an ID twice.
+ * Lets the network prove that a terminal accepted a tap. An intent is logged with random seeds, and after its acceptance the
+ * next payment IDs are derived from one of them. An outdated copy of the log, in which the tap is still open, finds such a
+ * successor on the ledger and does not reverse the tap. Only the process that drew a seed derives IDs from it, so no copy or
+ * restart can issue an ID twice.
+ *
+ * <p>Overlapping taps share a group seed, so that one later tap proves them all. A tap's own seed is used while another of
+ * its group is undecided, or if one has failed.
  */
 final class SuccessorIds {
-    /** Only the newest intents of a log can have been undecided when it was copied. */
-    static final int MAX_CHECKED_INTENTS = 4;
-
     private static final int SUCCESSOR_COUNT = 8;
+
+    private static final int MAX_PROOF_COUNT = 1024;
     private static final Domain DOMAIN = new Domain("terminal/successor");
-    private static final Logger LOGGER = LoggerFactory.getLogger(SuccessorIds.class);
 
-    private final Environment environment;
+    private record Seeds(Hash groupSeed, Hash tapSeed) {}
+
+    /** A seed whose taps are all accepted, and of which no successor has been accepted yet. */
+    private record Proof(Hash seed, Hash groupSeed, List<PaymentId> issuedIds) {}
+
+    private final RandomGenerator random;
     private final NetworkId networkId;
-    private final PaymentFinder finder;
-    private @Nullable PaymentId acceptedId;
-    private int issuedCount;
+    private final Map<Tap, Seeds> seedsByUndecidedTap = new HashMap<>();
+    private final ArrayDeque<Proof> proofs = new ArrayDeque<>();
+    private Hash groupSeed;
+    private int undecidedMemberCount;
 
-    SuccessorIds(Environment environment, NetworkId networkId, PaymentFinder finder) {
-        this.environment = environment;
+    SuccessorIds(RandomGenerator random, NetworkId networkId) {
+        this.random = random;
         this.networkId = networkId;
-        this.finder = finder;
+        this.groupSeed = generateSeed(random);
     }
 
-    void recordAcceptance(PaymentId paymentId) {
-        acceptedId = paymentId;
-        issuedCount = 0;
+    /** Returns the lookups of which each would prove the acceptance of an intent with {@code seeds}, the likeliest first. */
+    static List<PaymentLookup> listLookups(
+            NetworkId networkId, GatewayCredential credential, List<? extends Encodable> seeds) {
+        return IntStream.range(0, SUCCESSOR_COUNT)
+                .boxed()
+                .flatMap(index ->
+                        seeds.stream().map(seed -> deriveSuccessor(networkId, credential.terminalId(), seed, index)))
+                .map(paymentId -> new PaymentLookup(credential, paymentId))
+                .toList();
     }
 
-    PaymentId createPaymentId(GatewayCredential credential) {
-        return acceptedId == null || issuedCount == SUCCESSOR_COUNT
-                ? PaymentId.createRandom(credential.terminalId(), environment.getRandom())
-                : deriveSuccessor(credential, acceptedId, issuedCount++);
+    private static PaymentId deriveSuccessor(NetworkId networkId, long terminalId, Encodable seed, int index) {
+        Hash nonce = networkId.hash(DOMAIN, new ByteWriter().write(seed).writeVarint(index));
+        return new PaymentId(terminalId, nonce.word0(), nonce.word1());
     }
 
-    /** Reports whether the ledger has a successor of {@code paymentId}. It waits for the ledger, as the reversal would. */
-    void checkAcceptance(GatewayCredential credential, PaymentId paymentId, Consumer<Boolean> callback) {
-        checkSuccessor(credential, paymentId, 0, callback);
+    PaymentId createPaymentId(long terminalId) {
+        Proof proof = proofs.pollFirst();
+        if (proof == null) {
+            return PaymentId.createRandom(terminalId, random);
+        }
+        PaymentId paymentId = deriveSuccessor(
+                networkId, terminalId, proof.seed(), proof.issuedIds().size());
+        proof.issuedIds().add(paymentId);
+        if (proof.issuedIds().size() < SUCCESSOR_COUNT) {
+            proofs.addLast(proof);
+        }
+        return paymentId;
     }
 
-    private void checkSuccessor(
-            GatewayCredential credential, PaymentId paymentId, int index, Consumer<Boolean> callback) {
-        var lookup = new PaymentLookup(credential, deriveSuccessor(credential, paymentId, index));
-        finder.findPayment(
-                lookup,
-                /* awaitsArrival= */ false,
-                Long.MAX_VALUE,
-                result -> {
-                    if (result instanceof CallResult.Success<Spend>) {
-                        LOGGER.warn(
-                                "The terminal's log is an outdated copy: paymentId={} was accepted, so it is not reversed",
-                                paymentId);
-                        callback.accept(true);
-                    } else if (index + 1 < SUCCESSOR_COUNT) {
-                        checkSuccessor(credential, paymentId, index + 1, callback);
-                    } else {
-                        callback.accept(false);
-                    }
-                });
+    /** Returns the seeds to log with the tap's intent. */
+    List<Hash> recordSubmission(Tap tap) {
+        var seeds = new Seeds(groupSeed, generateSeed(random));
+        seedsByUndecidedTap.put(tap, seeds);
+        undecidedMemberCount++;
+        return List.of(seeds.groupSeed(), seeds.tapSeed());
     }
 
-    /** The credential keeps shoppers from predicting an ID. */
-    private PaymentId deriveSuccessor(GatewayCredential credential, PaymentId paymentId, int index) {
-        Hash nonce = networkId.hash(
-                DOMAIN, new ByteWriter().write(credential).write(paymentId).writeVarint(index));
-        return new PaymentId(paymentId.terminalId(), nonce.word0(), nonce.word1());
+    /** Requires that the acceptance is durable. */
+    void recordAcceptance(Tap tap) {
+        Seeds seeds = Objects.requireNonNull(seedsByUndecidedTap.remove(tap));
+        proofs.removeIf(proof -> proof.issuedIds().contains(tap.getInvoice().paymentId()));
+        Hash seed = seeds.tapSeed();
+        if (seeds.groupSeed().equals(groupSeed) && --undecidedMemberCount == 0) {
+            proofs.removeIf(proof -> proof.groupSeed().equals(groupSeed));
+            seed = groupSeed;
+            startGroup();
+        }
+        if (proofs.size() == MAX_PROOF_COUNT) {
+            proofs.removeFirst();
+        }
+        proofs.addLast(new Proof(seed, seeds.groupSeed(), new ArrayList<>()));
+    }
+
+    void recordFailure(Tap tap) {
+        if (Objects.requireNonNull(seedsByUndecidedTap.remove(tap)).groupSeed().equals(groupSeed)) {
+            startGroup();
+        }
+    }
+
+    private void startGroup() {
+        groupSeed = generateSeed(random);
+        undecidedMemberCount = 0;
+    }
+
+    private static Hash generateSeed(RandomGenerator random) {
+        return new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
     }
 }

@@ -23,10 +23,15 @@ import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Any number of terminals that share one log and one connection per gateway. All methods run on the event loop.
@@ -38,8 +43,14 @@ public final class TerminalHost {
     private static final int MAX_UNDECIDED_TAPS = 100_000;
     private static final long MIN_HEDGE_DELAY_MILLIS = 150;
     private static final Duration REVERSAL_POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(5);
+    /** A log of version 1 does not mark failed taps, and only its newest intents can have been undecided. */
+    private static final int MAX_CHECKED_VERSION_1_INTENTS = 4;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(TerminalHost.class);
 
     private final Environment environment;
+    private final NetworkId networkId;
     private final TerminalConfig config;
     private final TerminalObserver observer;
     private final GatewayRouter router;
@@ -52,10 +63,13 @@ public final class TerminalHost {
     private @Nullable SuccessorIds successors;
     private int undecidedTapCount;
     private int pendingReversalCount;
+    private int unreportedTapCount;
+    private boolean isClosed;
 
     private TerminalHost(
             Environment environment, NetworkDirectory directory, TerminalConfig config, TerminalObserver observer) {
         this.environment = environment;
+        this.networkId = directory.parameters().networkId();
         this.config = config;
         this.observer = observer;
         this.router = new GatewayRouter(environment, directory, config.acquirer());
@@ -63,8 +77,7 @@ public final class TerminalHost {
         this.dispatcher = new PaymentDispatcher(environment, router, MIN_HEDGE_DELAY_MILLIS);
         this.finder = new PaymentFinder(environment, router, client);
         this.intents = new IntentLog(environment, config.flushIntervalMicros());
-        this.reversals =
-                new ReversalQueue(environment, directory.parameters().networkId(), router, this::finishReversal);
+        this.reversals = new ReversalQueue(environment, networkId, router, this::finishReversal);
     }
 
     /** Opens or creates the intent log and starts to reverse the intents that it holds. */
@@ -75,7 +88,7 @@ public final class TerminalHost {
             CredentialSource credentials,
             TerminalObserver observer) {
         TerminalHost host = new TerminalHost(environment, directory, config, observer);
-        host.recoverIntents(directory, credentials);
+        host.recoverIntents(credentials);
         return host;
     }
 
@@ -83,13 +96,9 @@ public final class TerminalHost {
     public static TerminalHost openSingle(
             Environment environment, NetworkDirectory directory, TerminalConfig config, GatewayCredential credential) {
         TerminalHost host = new TerminalHost(environment, directory, config, TerminalObserver.NONE);
-        host.successors = new SuccessorIds(environment, directory.parameters().networkId(), host.finder);
-        host.recoverIntents(
-                directory,
-                (merchant, terminalId) ->
-                        merchant.equals(credential.merchant()) && terminalId == credential.terminalId()
-                                ? credential
-                                : null);
+        host.successors = new SuccessorIds(environment.getRandom(), host.networkId);
+        host.recoverIntents((merchant, terminalId) ->
+                merchant.equals(credential.merchant()) && terminalId == credential.terminalId() ? credential : null);
         return host;
     }
 
@@ -110,13 +119,16 @@ public final class TerminalHost {
     public Tap beginTap(GatewayCredential terminal, long amount) {
         PaymentId paymentId = successors == null
                 ? PaymentId.createRandom(terminal.terminalId(), environment.getRandom())
-                : successors.createPaymentId(terminal);
+                : successors.createPaymentId(terminal.terminalId());
         return new Tap(terminal, new Invoice(terminal.merchant(), amount, paymentId));
     }
 
     /** Decides the tap within {@code timeout}, plus one log write if it is accepted. The callback runs once. */
     public void submit(Tap tap, Payment payment, Duration timeout, Consumer<TapResult> callback) {
         Arguments.requireInRange("timeout in milliseconds", timeout.toMillis(), 1, PaymentRequest.MAX_TIMEOUT_MILLIS);
+        if (isClosed) {
+            throw new IllegalStateException("the terminal is closed");
+        }
         RefusalCode mismatch = tap.checkSpend(payment.spend());
         tap.consumed = true;
         if (mismatch != null || !hasMemory()) {
@@ -128,7 +140,9 @@ public final class TerminalHost {
 
         tap.attempt = attempt;
         undecidedTapCount++;
-        attempt.intentId = intents.openIntent(payment.signedSpend(), () -> sendPayment(tap, attempt));
+        unreportedTapCount++;
+        List<Hash> seeds = successors == null ? List.of() : successors.recordSubmission(tap);
+        attempt.intentId = intents.openIntent(networkId, payment.signedSpend(), seeds, () -> sendPayment(tap, attempt));
     }
 
     /** Consumes the tap's payment ID. Returns whether a submitted tap was still undecided and so ends as aborted. */
@@ -191,13 +205,44 @@ public final class TerminalHost {
         intents.awaitDurable(onDurable);
     }
 
-    private void recoverIntents(NetworkDirectory directory, CredentialSource credentials) {
-        Map<Long, SignedSpend> recovered =
-                intents.recover(directory.parameters().networkId());
-        int uncheckedCount = recovered.size() - SuccessorIds.MAX_CHECKED_INTENTS;
-        for (Map.Entry<Long, SignedSpend> intent : recovered.entrySet()) {
-            resumeReversal(intent.getKey(), intent.getValue(), credentials, uncheckedCount-- <= 0);
+    /** Refuses further taps, and runs {@code onClosed} once each submitted tap has its result and the log is durable. */
+    public void close(Runnable onClosed) {
+        isClosed = true;
+        if (unreportedTapCount == 0) {
+            intents.awaitDurable(onClosed);
+        } else {
+            environment.schedule(CLOSE_POLL_INTERVAL, () -> close(onClosed));
         }
+    }
+
+    private void recoverIntents(CredentialSource credentials) {
+        Map<Long, IntentLog.Intent> recovered = intents.recover(networkId);
+        int uncheckedCount = recovered.size() - MAX_CHECKED_VERSION_1_INTENTS;
+        for (Map.Entry<Long, IntentLog.Intent> intent : recovered.entrySet()) {
+            boolean isRecent = uncheckedCount-- <= 0;
+            if (checkNetwork(intent.getValue())) {
+                resumeReversal(intent.getKey(), intent.getValue(), credentials, isRecent);
+            }
+        }
+    }
+
+    /** Another network would refuse the spend as invalid, which would end its reversal. */
+    private boolean checkNetwork(IntentLog.Intent intent) {
+        Spend spend = intent.signedSpend().spend();
+        if (intent.networkId() == null
+                && !spend.owner().verify(spend.id(), intent.signedSpend().signature())) {
+            LOGGER.warn(
+                    "The log keeps paymentId={} unreversed: it is forged, or not of networkId={}",
+                    spend.paymentId(),
+                    networkId);
+            return false;
+        }
+        if (intent.networkId() != null && !intent.networkId().equals(networkId)) {
+            throw new IllegalArgumentException(
+                    "the log holds a pending reversal of networkId=%s, but was opened with networkId=%s"
+                            .formatted(intent.networkId(), networkId));
+        }
+        return true;
     }
 
     private boolean hasMemory() {
@@ -226,9 +271,9 @@ public final class TerminalHost {
         if (outcome.isAccepted()) {
             intents.closeIntent(attempt.intentId, () -> {
                 if (successors != null) {
-                    successors.recordAcceptance(tap.getInvoice().paymentId());
+                    successors.recordAcceptance(tap);
                 }
-                attempt.callback.accept(TapResult.ACCEPTED);
+                reportResult(attempt, TapResult.ACCEPTED);
             });
         } else if (outcome.refusal() != null) {
             failTap(tap, attempt, new TapResult(TapResult.Status.REFUSED, outcome.refusal(), true));
@@ -237,15 +282,25 @@ public final class TerminalHost {
         }
     }
 
-    /** Needs no log write: an intent that is open at a restart is reversed. */
+    /** Waits for no log write: an intent that is open at a restart is reversed. */
     private void failTap(Tap tap, Tap.Attempt attempt, TapResult result) {
+        if (successors != null) {
+            successors.recordFailure(tap);
+            intents.markFailed(attempt.intentId);
+        }
         pendingReversalCount++;
         reversals.add(attempt.intentId, new ReversalRequest(tap.credential, attempt.payment));
+        reportResult(attempt, result);
+    }
+
+    private void reportResult(Tap.Attempt attempt, TapResult result) {
+        unreportedTapCount--;
         attempt.callback.accept(result);
     }
 
     private void resumeReversal(
-            long intentId, SignedSpend signedSpend, CredentialSource credentials, boolean isRecent) {
+            long intentId, IntentLog.Intent intent, CredentialSource credentials, boolean isRecent) {
+        SignedSpend signedSpend = intent.signedSpend();
         PaymentId paymentId = signedSpend.spend().paymentId();
         GatewayCredential credential =
                 credentials.findCredential(signedSpend.spend().payee().key(), paymentId.terminalId());
@@ -256,18 +311,19 @@ public final class TerminalHost {
         }
         pendingReversalCount++;
         observer.onIntentRecovered(signedSpend);
-        Consumer<Boolean> finisher = wasAccepted -> {
+        Encodable version1Seed = writer -> writer.write(credential).write(paymentId);
+        List<? extends Encodable> seeds =
+                intent.networkId() == null && successors != null && isRecent ? List.of(version1Seed) : intent.seeds();
+        finder.findAny(SuccessorIds.listLookups(networkId, credential, seeds), wasAccepted -> {
             if (wasAccepted) {
+                LOGGER.warn(
+                        "The terminal's log is an outdated copy: paymentId={} was accepted, so it is not reversed",
+                        paymentId);
                 intents.closeIntent(intentId, () -> pendingReversalCount--);
             } else {
                 reversals.add(intentId, new ReversalRequest(credential, signedSpend, List.of()));
             }
-        };
-        if (successors != null && isRecent) {
-            successors.checkAcceptance(credential, paymentId, finisher);
-        } else {
-            finisher.accept(false);
-        }
+        });
     }
 
     private void finishReversal(ReversalQueue.Reversal reversal, SettlementOutcome outcome) {
@@ -284,7 +340,9 @@ public final class TerminalHost {
             Consumer<SettlementOutcome> callback) {
         var gateway = router.selectGateway(spend.partitionKey(), attemptIndex);
         call.send(gateway, List.of(request), timeout.dividedBy(3), (_, outcome) -> {
-            if (outcome.refusal() == RefusalCode.UNAVAILABLE && attemptIndex < 2) {
+            RefusalCode refusal = outcome.refusal();
+            if ((refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.REVERSAL_KEY_UNREGISTERED)
+                    && attemptIndex < 2) {
                 callWithFailover(call, request, spend, timeout, attemptIndex + 1, callback);
             } else {
                 callback.accept(outcome);

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
@@ -31,6 +34,8 @@ class IntentLogTest {
     private final SimulatedMachine machine = simulation.addClientMachine("terminal");
     private final IntentLog log = new IntentLog(machine.boot(), 0);
 
+    private final SignedSpend spend;
+
     enum Damage {
         FLIP_LAST_BYTE,
         TRUNCATE,
@@ -39,7 +44,7 @@ class IntentLogTest {
 
     IntentLogTest() {
         SigningKey owner = network.createKey();
-        SignedSpend spend = new Spend(
+        spend = new Spend(
                         network.networkId,
                         owner.getPublicKey(),
                         0,
@@ -47,7 +52,7 @@ class IntentLogTest {
                         new Payee.Account(network.createKey().getPublicKey()),
                         new PaymentId(1, 2, 3))
                 .sign(owner);
-        long intentId = log.openIntent(spend, () -> {});
+        long intentId = log.openIntent(network.networkId, spend, List.of(), () -> {});
         simulation.runFor(LogSeal.UPDATE_DELAY.dividedBy(2));
         simulation.awaitCompletion(onDurable -> log.closeIntent(intentId, onDurable));
     }
@@ -74,6 +79,47 @@ class IntentLogTest {
         assertRefused(damage);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void damagedLogIsRefusedAfterACrashRightAfterTheAcceptance(Damage damage) throws IOException {
+        assertRefused(damage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskFailureAtAnyInstantLeavesOpenExactlyTheIntentsWhoseAcceptanceWasNotReported(boolean failsSync) {
+        for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 100) {
+            SimulatedMachine terminal = simulation.addClientMachine("terminal-" + delayMicros);
+            var intents = new IntentLog(terminal.boot(), 0);
+            List<Long> unreportedIds = new ArrayList<>();
+            for (int index = 0; index < 20; index++) {
+                unreportedIds.add(intents.openIntent(network.networkId, spend, List.of(), () -> {}));
+            }
+            simulation.awaitCompletion(intents::awaitDurable);
+            List<Long> intentIds = List.copyOf(unreportedIds);
+            for (int micros = 0; micros < 10_000; micros += 100) {
+                if (micros == delayMicros && failsSync) {
+                    terminal.getDisk().failNextSync();
+                } else if (micros == delayMicros) {
+                    terminal.getDisk().setFull(true);
+                }
+                if (micros % 500 == 0) {
+                    Long intentId = intentIds.get(micros / 500);
+                    intents.closeIntent(intentId, () -> unreportedIds.remove(intentId));
+                }
+                simulation.runFor(Duration.ofNanos(100_000));
+            }
+            simulation.runFor(Duration.ofSeconds(1));
+            terminal.kill();
+            terminal.getDisk().setFull(false);
+
+            assertThat(new IntentLog(terminal.boot(), 0)
+                            .recover(network.networkId)
+                            .keySet())
+                    .containsExactlyElementsOf(unreportedIds);
+        }
+    }
+
     private void assertRefused(Damage damage) throws IOException {
         machine.kill();
         SimulatedDisk disk = machine.getDisk();
@@ -95,7 +141,7 @@ class IntentLogTest {
         }
     }
 
-    private Map<Long, SignedSpend> recoverIntents() {
+    private Map<Long, IntentLog.Intent> recoverIntents() {
         return new IntentLog(machine.boot(), 0).recover(network.networkId);
     }
 }

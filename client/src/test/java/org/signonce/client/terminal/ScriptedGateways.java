@@ -37,6 +37,7 @@ final class ScriptedGateways {
     final List<ReversalRequest> reversals = new ArrayList<>();
     final Map<Endpoint, Duration> delayByGateway = new HashMap<>();
     final Map<Endpoint, PaymentOutcome> outcomeByGateway = new HashMap<>();
+    final Map<Endpoint, SettlementOutcome> reversalOutcomeByGateway = new HashMap<>();
     final Set<Endpoint> coldGateways = new HashSet<>();
     final Set<GatewayCredential> revokedCredentials = new HashSet<>();
     PaymentOutcome paymentOutcome = PaymentOutcome.ACCEPTED;
@@ -98,7 +99,7 @@ final class ScriptedGateways {
                     .map(reversal ->
                             revokedCredentials.contains(reversal.request().credential())
                                     ? SettlementOutcome.ofRefusal(RefusalCode.UNAUTHENTICATED)
-                                    : reversalOutcome)
+                                    : reversalOutcomeByGateway.getOrDefault(endpoint, reversalOutcome))
                     .toList());
         });
     }

@@ -1,6 +1,7 @@
 package org.signonce.client.terminal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.Invoice;
@@ -24,6 +26,7 @@ import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -388,6 +391,79 @@ class TerminalHostTest {
 
         assertThat(failedIds).isNotEmpty();
         assertThat(gateways.listReversedIds()).containsAll(failedIds).noneMatch(acceptedIds::contains);
+    }
+
+    @Test
+    void closeWaitsForTheResultOfATapInFlightAndRefusesFurtherTaps() {
+        Tap tap = host.beginTap(credential, FARE);
+        List<TapResult> results = new ArrayList<>();
+        host.submit(tap, pay(tap.getInvoice()), TIMEOUT, results::add);
+
+        simulation.awaitCompletion(host::close);
+
+        assertThat(results).containsExactly(TapResult.ACCEPTED);
+        assertThatThrownBy(this::tapOnce).hasMessageContaining("closed");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REVERSAL_KEY_UNREGISTERED", "OVERLOADED"})
+    void reversalReachesTheOnlyGatewayThatPerformsIt(RefusalCode refusal) {
+        gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.CONFLICT);
+        gateways.reversalOutcome = SettlementOutcome.ofRefusal(refusal);
+        for (Endpoint gateway : ScriptedGateways.ENDPOINTS) {
+            gateways.reversalOutcomeByGateway.clear();
+            gateways.reversalOutcomeByGateway.put(gateway, SettlementOutcome.ofState(SettlementOutcome.State.VOIDED));
+            tapOnce();
+            simulation.runFor(Duration.ofSeconds(10));
+
+            assertThat(host.getPendingReversalCount()).isZero();
+        }
+    }
+
+    /** The scripted gateways serve no lookup. */
+    @Test
+    void reopenedTerminalReversesAFailedTapWithoutALookup() {
+        reopenSingle(directory);
+        gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.CONFLICT);
+        gateways.lacksReversalMethod = true;
+        tapOnce();
+        simulation.awaitCompletion(host::close);
+        gateways.lacksReversalMethod = false;
+        NetworkDirectory otherNetwork =
+                ScriptedGateways.createDirectory(new TestNetwork(2), ScriptedGateways.ENDPOINTS);
+
+        assertThatThrownBy(() -> reopenSingle(otherNetwork)).hasMessageContaining("networkId=" + network.networkId);
+        reopenSingle(directory);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(gateways.listReversedIds()).isEqualTo(gateways.listSubmittedIds());
+    }
+
+    @Test
+    void intentOfVersion1SurvivesAnOpeningWithAnotherNetwork() {
+        Payment payment = pay(host.beginTap(credential, FARE).getInvoice());
+        byte[] record = new ByteWriter()
+                .writeByte(1)
+                .writeByte(1)
+                .write(payment.signedSpend())
+                .toByteArray();
+        machine.kill();
+        simulation.awaitCompletion(
+                onDurable -> machine.boot().getStorage().openLog("intents").append(record, onDurable));
+
+        for (TestNetwork opened : List.of(new TestNetwork(2), network)) {
+            assertThat(gateways.reversals).isEmpty();
+            directory = ScriptedGateways.createDirectory(opened, ScriptedGateways.ENDPOINTS);
+            restartAfterPowerLoss();
+            simulation.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(gateways.listReversedIds()).containsExactly(payment.id());
+    }
+
+    private void reopenSingle(NetworkDirectory opened) {
+        machine.losePower();
+        host = TerminalHost.openSingle(machine.boot(), opened, config, credential);
     }
 
     static LongStream listSeeds() {

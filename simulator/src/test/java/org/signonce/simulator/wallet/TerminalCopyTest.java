@@ -2,13 +2,17 @@ package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.client.terminal.Tap;
+import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
+import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.runtime.simulated.SimulatedDisk;
 
@@ -46,6 +50,39 @@ class TerminalCopyTest {
 
         assertThat(shop.terminal.getPendingReversalCount()).isZero();
         assertThat(shop.getMerchantBalance()).isEqualTo(expectedBalance);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, 1", "20, 0, 1", "3, 1, 2"})
+    void reversesExactlyTheFailedOnesOfOverlappingTaps(int tapCount, int abortedCount, int laterCount) {
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        openTerminal();
+        List<Tap> taps =
+                Stream.generate(() -> shop.beginTap(10)).limit(tapCount).toList();
+        List<Payment> payments = taps.stream()
+                .map(tap -> shop.await(device.wallet.pay(tap.getInvoice())))
+                .toList();
+        List<TapResult> results = new ArrayList<>();
+        for (int index = 0; index < tapCount; index++) {
+            shop.terminal.submit(taps.get(index), payments.get(index), Duration.ofSeconds(3), results::add);
+        }
+        shop.simulation.awaitCompletion(shop.terminal::awaitDurable);
+        SimulatedDisk copy = shop.terminalMachine.getDisk().copyDurable();
+        shop.simulation.runFor(Duration.ofMillis(1));
+        taps.subList(0, abortedCount).forEach(shop.terminal::abort);
+        shop.simulation.runUntil(() -> results.size() == tapCount, Duration.ofSeconds(3));
+        for (int index = 0; index < laterCount; index++) {
+            device.payAccepted(10);
+        }
+        shop.terminalMachine.losePower();
+        shop.runBatches(3);
+
+        shop.terminalMachine.replaceDisk(copy);
+        openTerminal();
+        shop.runBatches(6);
+
+        assertThat(shop.terminal.getPendingReversalCount()).isZero();
+        assertThat(shop.getMerchantBalance()).isEqualTo(10L * (tapCount - abortedCount + laterCount));
     }
 
     private void openTerminal() {
