@@ -407,6 +407,9 @@ class HttpApiTest {
             post("/v1/payments", body).requireError(400, "malformed_request", null);
         }
         post("/v1/payments", " ".repeat((1 << 20) + 1)).requireError(413, "body_too_large", null);
+        post("/v1/reversal-batches", " ".repeat(2 << 20) + "{\"reversals\": [{}]}")
+                .requireSuccess();
+        post("/v1/reversal-batches", " ".repeat((4 << 20) + 1)).requireError(413, "batch_too_large", null);
         get("/v1/payments?limit=101").requireError(400, "invalid_parameter", "limit");
         get("/v1/payments?cursor=x").requireError(400, "invalid_parameter", "cursor");
         get("/v1/payments/pay_AAAA").requireError(400, "invalid_parameter", "id");

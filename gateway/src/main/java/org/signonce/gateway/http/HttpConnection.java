@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_BODY_BYTES = 1 << 20;
 
+    /** Holds a full batch of payments that have eight inputs with Merkle proofs. */
+    private static final int MAX_BATCH_BODY_BYTES = 4 << 20;
+
     /** For the handshake and the first request's head, and for each body. */
     private static final long READ_TIMEOUT_MILLIS = 10_000;
 
@@ -51,6 +54,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final ApiError BODY_TOO_LARGE =
             new ApiError(413, "body_too_large", "the body exceeds %d bytes".formatted(MAX_BODY_BYTES), null, false);
+
+    /** A code of its own, because {@code body_too_large} tells a terminal that its reversal is done. */
+    private static final ApiError BATCH_TOO_LARGE = new ApiError(
+            413,
+            "batch_too_large",
+            "the body exceeds %d bytes and no item was processed; send smaller batches".formatted(MAX_BATCH_BODY_BYTES),
+            null,
+            false);
 
     private final Environment environment;
     private final HttpServer server;
@@ -234,9 +245,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 server.authenticate(channel, head.headers().get(HttpHeaderNames.AUTHORIZATION));
         var uri = new QueryStringDecoder(head.uri());
         Router.Match match = server.getRouter().matchRoute(head.method(), uri.rawPath());
-        if (HttpUtil.getContentLength(head, 0L) > MAX_BODY_BYTES) {
-            throw new ApiException(BODY_TOO_LARGE);
-        }
+        requireBodySize(uri, HttpUtil.getContentLength(head, 0L));
         if (HttpUtil.is100ContinueExpected(head)) {
             var _ = channel.writeAndFlush(
                     new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -249,15 +258,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void appendContent(PartialRequest current, HttpContent content) throws IOException {
         int length = content.content().readableBytes();
-        if (reservedBytes + length > MAX_BODY_BYTES) {
-            throw new ApiException(BODY_TOO_LARGE);
-        }
+        requireBodySize(current.request().uri(), (long) reservedBytes + length);
         if (!server.getBodyByteLimiter()
                 .tryAcquire(current.request().credential().merchant(), length)) {
             throw new ApiException(ApiError.OVERLOADED);
         }
         reservedBytes += length;
         content.content().readBytes(current.body(), length);
+    }
+
+    private static void requireBodySize(QueryStringDecoder uri, long byteCount) {
+        boolean isBatch = uri.rawPath().endsWith("-batches");
+        if (byteCount > (isBatch ? MAX_BATCH_BODY_BYTES : MAX_BODY_BYTES)) {
+            throw new ApiException(isBatch ? BATCH_TOO_LARGE : BODY_TOO_LARGE);
+        }
     }
 
     private void dispatchRequest(PartialRequest current, long arrivalNanos) {
