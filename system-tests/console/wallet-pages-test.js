@@ -73,7 +73,16 @@ async function checkPaymentAndRefund() {
   await expectText(till, "#status", /^Paid 2\.80$/);
   await expectText(wallet, "#balance", /^47\.20$/);
   await saveScreenshot(till, "till-paid");
+  await till.reload();
+  await expectText(till, "#status", /^Paid 2\.80$/);
+  // Playwright dismisses the confirmation, as a cashier does after a stray tap.
   await submitForm(till, "#refund");
+  await expectText(till, "#status", /^Paid 2\.80$/);
+  till.once("dialog", (dialog) => dialog.accept());
+  await submitForm(till, "#refund");
+  await expectText(till, "#status", /^Refunded 2\.80$/);
+  await till.reload();
+  await expectText(till, "#last-amount", /^2\.80, refunded/);
   await expectText(wallet, "#balance", /^50\.00$/);
 }
 
@@ -110,8 +119,23 @@ async function checkOfflinePaymentAfterReload() {
   const payment = await wallet.inputValue("#payment-code");
   await submitForm(remoteTill, "#enter-payment", { payment: payment.slice(0, -2) });
   await expectText(remoteTill, "#status", /not a complete payment code/);
-  await submitForm(remoteTill, "#enter-payment", { payment });
+  await remoteTill.fill("#enter-payment input", payment);
+  const buttonsDuringCheck = await remoteTill.evaluate(() => {
+    /** @type {HTMLFormElement} */ (document.querySelector("#enter-payment")).requestSubmit();
+    return Array.from(document.querySelectorAll("button")).filter((button) => button.checkVisibility()).map((button) => button.textContent);
+  });
+  assert.deepEqual(buttonsDuringCheck, []);
   await expectText(remoteTill, "#status", /^Paid 10\.00$/);
+  await remoteTill.evaluate((code) => {
+    document.querySelector("#status")?.replaceChildren();
+    new BroadcastChannel("signonce/tap").postMessage({ kind: "payment", code });
+  }, payment);
+  await expectText(remoteTill, "#status", /^Paid 10\.00$/);
+  await submitForm(remoteTill, "#charge", { amount: "30" });
+  await remoteTill.click("#cancel");
+  await remoteTill.reload();
+  await expectText(remoteTill, "#status", /^Not paid\. Request the 30\.00 again/);
+  await expectText(remoteTill, "#last-amount", /^10\.00, paid/);
   await wallet.context().setOffline(false);
 }
 

@@ -2,7 +2,7 @@ import { CallError, type Codec, decode, Network, parseHex, WalletError } from "@
 import { encode as encodeQrCode } from "uqr";
 
 /** The content of `config.json`, beside the pages. Only a test network has a `top_up_url`. */
-type PageConfig = { gateway_urls: string[]; top_up_url?: string };
+type PageConfig = { gateway_urls: string[]; acquirer?: string; top_up_url?: string };
 /** `code` is an encoded invoice or payment. A result repeats the code of its payment. */
 export type TapMessage =
   | { kind: "invoice" | "cancellation" | "payment"; code: string }

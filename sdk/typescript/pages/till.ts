@@ -4,8 +4,8 @@ import {
   type Invoice,
   invoiceCodec,
   paymentCodec,
-  type Refund,
   type TapOutcome,
+  type TapRecord,
   Terminal,
 } from "@signonce/sdk";
 import {
@@ -27,6 +27,7 @@ import {
 } from "./common.js";
 
 const API_KEY_ITEM = "signonce/till/apiKey";
+const REFUND_ID = 1n;
 /** A cashier can wait longer than a gate. */
 const TAP_TIMEOUT_MILLIS = 10_000;
 
@@ -43,16 +44,26 @@ function describeFailure(outcome: TapOutcome): string {
   }
 }
 
+/** Names a tap in the terminal's store, which alone knows its outcome. */
+type TapReference = { nonce: string; amount: string; timeMillis: number; refund?: "requested" | "confirmed" };
+type RecentTaps = { lastRequest?: TapReference; lastSale?: TapReference };
+
+/** Serves one request at a time, so that the status is always about the latest one. */
 class TillPage {
+  readonly #recentTaps: RecentTaps;
   #invoice: Invoice | undefined;
-  #refund: Refund | undefined;
+  #isBusy = false;
 
   constructor(
     readonly terminal: Terminal,
     readonly canRefund: boolean,
-  ) {}
+    readonly storageKey: string,
+  ) {
+    this.#recentTaps = JSON.parse(localStorage.getItem(storageKey) ?? "{}");
+  }
 
-  start(): void {
+  async start(): Promise<void> {
+    await this.#showLastOutcome();
     handleForm("#charge", (getField) => this.#requestPayment(parseAmount(getField("amount"))));
     handleForm("#enter-payment", (getField) => this.#takePayment(getField("payment")));
     handleForm("#refund", () => this.#refundLastSale());
@@ -60,6 +71,7 @@ class TillPage {
     tapChannel.addEventListener("message", ({ data }: MessageEvent<TapMessage>) => {
       if (data.kind === "payment") this.#takePayment(data.code).catch(showError);
     });
+    this.#showSections();
     setVisible("#setup", false);
     setVisible("main", true);
   }
@@ -67,48 +79,103 @@ class TillPage {
   #requestPayment(amount: bigint): void {
     if (!this.terminal.hasCapacity()) throw new Error("The network is busy or unreachable. Try again in a moment.");
     this.#invoice = this.terminal.beginTap(amount);
+    this.#saveRecentTaps({
+      lastRequest: { nonce: this.#invoice.paymentId.nonce, amount: String(amount), timeMillis: Date.now() },
+    });
     const code = formatHex(encode(invoiceCodec, this.#invoice));
     const link = new URL(`wallet.html#invoice=${code}`, location.href).href;
     getElement<HTMLAnchorElement>("#invoice-link").href = link;
     drawQrCode("#invoice-qr", link);
     setText("#invoice-amount", formatAmount(amount));
-    setVisible("#sale", false);
-    setVisible("#invoice", true);
+    this.#showSections();
     sendTapMessage({ kind: "invoice", code });
   }
 
   #closeInvoice(): void {
     if (this.#invoice) sendTapMessage({ kind: "cancellation", code: formatHex(encode(invoiceCodec, this.#invoice)) });
     this.#invoice = undefined;
-    setVisible("#invoice", false);
-    setVisible("#sale", true);
+    this.#showSections();
   }
 
   async #takePayment(code: string): Promise<void> {
+    if (this.#isBusy) return;
     const payment = decodeCode(paymentCodec, code, "payment code");
-    const { spend } = payment.signedSpend;
     const invoice = this.#invoice;
-    if (invoice?.paymentId.nonce !== spend.paymentId.nonce) throw new Error("That code pays another request.");
+    // A late or repeated code changes no outcome, so the status keeps that of the last request.
+    if (invoice === undefined) return this.#showLastOutcome();
+    if (invoice.paymentId.nonce !== payment.signedSpend.spend.paymentId.nonce)
+      throw new Error("That code pays another request.");
     this.#closeInvoice();
-    showStatus("Checking the payment…");
-    const outcome = await this.terminal.submit(invoice, payment, { timeoutMillis: TAP_TIMEOUT_MILLIS });
-    sendTapMessage({ kind: "result", code, isAccepted: outcome.kind === "accepted" });
-    if (outcome.kind !== "accepted") {
-      if (outcome.kind === "refused" && outcome.code === "unauthenticated") localStorage.removeItem(API_KEY_ITEM);
-      throw new Error(`Not paid. ${describeFailure(outcome)}`);
-    }
-    showStatus(`Paid ${formatAmount(invoice.amount)}`, "success");
-    this.#refund = { spend, refundId: 1n, amount: invoice.amount };
-    setText("#last-amount", formatAmount(invoice.amount));
-    setVisible("#last-sale", this.canRefund);
+    await this.#runExclusively("Checking the payment…", async () => {
+      const outcome = await this.terminal.submit(invoice, payment, { timeoutMillis: TAP_TIMEOUT_MILLIS });
+      sendTapMessage({ kind: "result", code, isAccepted: outcome.kind === "accepted" });
+      if (outcome.kind !== "accepted") {
+        if (outcome.kind === "refused" && outcome.code === "unauthenticated") localStorage.removeItem(API_KEY_ITEM);
+        throw new Error(`Not paid. ${describeFailure(outcome)}`);
+      }
+      await this.#showLastOutcome();
+    });
   }
 
   async #refundLastSale(): Promise<void> {
-    const refund = this.#refund as Refund;
-    const outcome = await this.terminal.refund(refund);
-    if (outcome.kind === "refused") throw new Error(`Not refunded: ${outcome.code.replaceAll("_", " ")}.`);
-    showStatus(`Refunded ${formatAmount(refund.amount)}`, "success");
-    setVisible("#last-sale", this.#refund !== refund);
+    const sale = this.#recentTaps.lastSale as TapReference;
+    const amount = BigInt(sale.amount);
+    if (!confirm(`Refund ${formatAmount(amount)} to the last customer?`)) return this.#showLastOutcome();
+    await this.#runExclusively("Refunding…", async () => {
+      const tap = await this.#getTap(sale);
+      if (tap === undefined) throw new Error("Not refunded: this till no longer has that sale.");
+      this.#saveRecentTaps({ lastSale: { ...sale, refund: "requested" } });
+      const outcome = await this.terminal.refund({ spend: tap.spend, refundId: REFUND_ID, amount });
+      this.#saveRecentTaps({ lastSale: { ...sale, refund: outcome.kind === "refused" ? undefined : "confirmed" } });
+      if (outcome.kind === "refused") throw new Error(`Not refunded: ${outcome.code.replaceAll("_", " ")}.`);
+      showStatus(`Refunded ${formatAmount(amount)}`, "success");
+    });
+  }
+
+  async #runExclusively(status: string, action: () => Promise<void>): Promise<void> {
+    this.#isBusy = true;
+    this.#showSections();
+    showStatus(status);
+    try {
+      await action();
+    } finally {
+      this.#isBusy = false;
+      this.#showSections();
+    }
+  }
+
+  async #showLastOutcome(): Promise<void> {
+    const request = this.#recentTaps.lastRequest;
+    if (request === undefined) return;
+    const tap = await this.#getTap(request);
+    if (request !== this.#recentTaps.lastRequest) return;
+    const amount = formatAmount(BigInt(request.amount));
+    if (tap?.state !== "accepted") return showStatus(`Not paid. Request the ${amount} again.`, "failure");
+    if (this.#recentTaps.lastSale?.nonce !== request.nonce) this.#saveRecentTaps({ lastSale: request });
+    showStatus(`${this.#recentTaps.lastSale?.refund === "confirmed" ? "Refunded" : "Paid"} ${amount}`, "success");
+  }
+
+  #showSections(): void {
+    const isIdle = !this.#isBusy && this.#invoice === undefined;
+    const sale = this.#recentTaps.lastSale;
+    setVisible("#sale", isIdle);
+    setVisible("#invoice", this.#invoice !== undefined);
+    setVisible("#last-sale", isIdle && sale !== undefined);
+    if (sale === undefined) return;
+    const state = { none: "paid", requested: "refund not confirmed", confirmed: "refunded" }[sale.refund ?? "none"];
+    setText(
+      "#last-amount",
+      `${formatAmount(BigInt(sale.amount))}, ${state} (${new Date(sale.timeMillis).toLocaleString()})`,
+    );
+    setVisible("#refund", this.canRefund && sale.refund !== "confirmed");
+  }
+
+  #getTap({ nonce }: TapReference): Promise<TapRecord | undefined> {
+    return this.terminal.getTap({ terminalId: this.terminal.terminalId, nonce });
+  }
+
+  #saveRecentTaps(change: RecentTaps): void {
+    localStorage.setItem(this.storageKey, JSON.stringify(Object.assign(this.#recentTaps, change)));
   }
 }
 
@@ -116,12 +183,14 @@ async function openTill(apiKey: string): Promise<void> {
   const { network, config } = await loadConfig();
   const [, merchant, terminalName] = apiKey.split("_");
   const isMerchantKey = terminalName === "merchant";
-  const terminal = await Terminal.open(network, `till/${network.networkId}/${merchant}/${terminalName}`, apiKey, {
+  const storeName = `till/${network.networkId}/${merchant}/${terminalName}`;
+  const terminal = await Terminal.open(network, storeName, apiKey, {
+    acquirer: config.acquirer,
     gatewayUrls: config.gateway_urls,
     terminalId: isMerchantKey ? 1n : undefined,
   });
   localStorage.setItem(API_KEY_ITEM, apiKey);
-  new TillPage(terminal, isMerchantKey).start();
+  await new TillPage(terminal, isMerchantKey, `signonce/${storeName}`).start();
 }
 
 handleForm("#sign-in", (getField) => openTill(getField("apiKey")));
