@@ -74,11 +74,15 @@ export class GatewayRouter {
 
   /** Returns the best gateway that is not in `excluded`. */
   selectGateway(subject: Partitioned, excluded: readonly Endpoint[]): Endpoint | undefined {
+    return this.#selectAmong(this.#listEligibleLinks(), subject, excluded);
+  }
+
+  #selectAmong(candidates: Link[], subject: Partitioned, excluded: readonly Endpoint[]): Endpoint | undefined {
     this.#lastUseMillis = performance.now();
     const preferred = this.#preferredLinks;
     const links = [
       ...rotateLeft(preferred, this.network.computeRangeIndex(subject, preferred.length)),
-      ...this.#listEligibleLinks().slice(preferred.length),
+      ...candidates.slice(preferred.length),
     ];
     // Within one state, an open connection counts most, and then a group of which no member has failed.
     return links
@@ -97,6 +101,13 @@ export class GatewayRouter {
   selectNextGateway(subject: Partitioned, failed: Endpoint[]): Endpoint {
     if (this.#listEligibleLinks().every(({ endpoint }) => failed.includes(endpoint))) failed.length = 0;
     return this.selectGateway(subject, failed) as Endpoint;
+  }
+
+  /** Like `selectNextGateway`, but continues with the distant gateways, even if the near ones still take payments. */
+  selectAmongAll(subject: Partitioned, failed: Endpoint[]): Endpoint {
+    if (this.#links.every(({ endpoint }) => failed.includes(endpoint))) failed.length = 0;
+    return (this.selectGateway(subject, failed) ??
+      this.#selectAmong([...this.#preferredLinks, ...this.#otherLinks], subject, failed)) as Endpoint;
   }
 
   hasUsableGateway(): boolean {

@@ -162,7 +162,7 @@ export function parseCredential(apiKey: string): Credential {
 }
 
 export type GatewayOptions = {
-  /** The organization whose gateways to use. Default: that of the first gateway group. */
+  /** The organization whose gateways to use. A terminal needs it if the network has several. A wallet's default is the first. */
   acquirer?: string;
   /** The least silence after which a payment also goes to a second gateway. Default: 150. */
   hedgeDelayMillis?: number;
@@ -302,12 +302,26 @@ export class GatewayClient {
   /** Returns `undefined` if the ledger has no payment of the merchant with this ID. */
   async findPayment(credential: Credential, paymentId: PaymentId, deadline: Deadline): Promise<Spend | undefined> {
     const askedGateways: Endpoint[] = [];
-    return retryUntil(`gateway method ${FIND_PAYMENT.id}`, deadline, () => {
-      const gateway = this.router.selectNextGateway({ committeeId: 0, owner: credential.merchant }, askedGateways);
-      askedGateways.push(gateway);
-      const timeoutMillis = Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS);
-      return this.transport.call(gateway, FIND_PAYMENT, { credential, paymentId }, timeoutMillis);
-    }).catch((error) => (error.code === "NOT_FOUND" ? undefined : Promise.reject(error)));
+    return retryUntil(`gateway method ${FIND_PAYMENT.id}`, deadline, () =>
+      this.attemptLookup(
+        credential,
+        paymentId,
+        askedGateways,
+        Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS),
+      ),
+    ).catch((error) => (error.code === "NOT_FOUND" ? undefined : Promise.reject(error)));
+  }
+
+  /** Asks a gateway that is not in `askedGateways`, and adds it to them. */
+  attemptLookup(
+    credential: Credential,
+    paymentId: PaymentId,
+    askedGateways: Endpoint[],
+    timeoutMillis = ATTEMPT_TIMEOUT_MILLIS,
+  ): Promise<Spend> {
+    const gateway = this.router.selectNextGateway({ committeeId: 0, owner: credential.merchant }, askedGateways);
+    askedGateways.push(gateway);
+    return this.transport.call(gateway, FIND_PAYMENT, { credential, paymentId }, timeoutMillis);
   }
 
   /** Makes one attempt, and returns no outcome if it fails. The next call then asks another gateway. */

@@ -59,6 +59,8 @@ function parseError(status: number, body: Uint8Array): CallError | undefined {
 export class HttpsTransport implements Transport {
   readonly #urls: readonly string[];
   readonly #activeRequests = new Set<AbortController>();
+  /** A gateway that cannot reach a node may be cut off itself, so that node's calls move to the next one. */
+  readonly #urlIndexByNode = new Map<string, number>();
   #urlIndex: number;
   #isClosed = false;
 
@@ -76,10 +78,11 @@ export class HttpsTransport implements Transport {
     if (attester === undefined || method.needsNoAttestation)
       return this.#postCall(endpoint, method, request, timeoutMillis);
     const call = { nonce: generateHex(32), methodId: method.id, body: encode(method.request, request) };
+    const urlIndex = this.#getUrlIndex(endpoint);
     const { body, signature } = await this.#postCall(endpoint, RUN_ATTESTED_CALL, call, timeoutMillis);
     const parts = [encode(count, attester.partitionIndex), encode(RUN_ATTESTED_CALL.request, call), body];
     if (!verifySignature(attester.key, computeHash(this.network.networkId, "access/answer", ...parts), signature)) {
-      this.#selectGatewayAfter(this.#urlIndex);
+      this.#selectGatewayAfter(urlIndex);
       throw new CallError("UNAVAILABLE", `a gateway sent a response that ${formatEndpoint(endpoint)} has not signed`);
     }
     return decodeResponse(endpoint, method, body);
@@ -92,7 +95,7 @@ export class HttpsTransport implements Transport {
 
   async #postCall<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q, timeoutMillis: number): Promise<R> {
     this.#requireOpen();
-    const urlIndex = this.#urlIndex;
+    const urlIndex = this.#getUrlIndex(endpoint);
     const baseUrl = this.#urls[urlIndex];
     const relayMillis = Math.min(Math.max(1, Math.ceil(timeoutMillis)), MAX_TIMEOUT_MILLIS);
     const query = new URLSearchParams({ node: formatEndpoint(endpoint), timeout_millis: String(relayMillis) });
@@ -109,6 +112,7 @@ export class HttpsTransport implements Transport {
     } catch (error) {
       this.#requireOpen();
       if (!(error instanceof CallError) || error.code === "OVERLOADED") this.#selectGatewayAfter(urlIndex);
+      else if (error.retryable) this.#urlIndexByNode.set(formatEndpoint(endpoint), (urlIndex + 1) % this.#urls.length);
       if (error instanceof CallError) throw error;
       const reason = (error as Error).cause ?? error;
       throw new CallError(controller.signal.aborted ? "TIMEOUT" : "UNAVAILABLE", `${baseUrl} failed: ${reason}`);
@@ -118,8 +122,15 @@ export class HttpsTransport implements Transport {
     }
   }
 
+  #getUrlIndex(endpoint: Endpoint): number {
+    return this.#urlIndexByNode.get(formatEndpoint(endpoint)) ?? this.#urlIndex;
+  }
+
   #selectGatewayAfter(failedIndex: number): void {
-    this.#urlIndex = (failedIndex + 1) % this.#urls.length;
+    const nextIndex = (failedIndex + 1) % this.#urls.length;
+    if (this.#urlIndex === failedIndex) this.#urlIndex = nextIndex;
+    for (const [node, index] of this.#urlIndexByNode)
+      if (index === failedIndex) this.#urlIndexByNode.set(node, nextIndex);
   }
 
   #requireOpen(): void {

@@ -1,10 +1,14 @@
+import { encode } from "./codec.js";
 import type { Credential, GatewayClient, SettlementOutcome } from "./gateway.js";
 import type { Payment } from "./objects.js";
+import { paymentCodec } from "./payment-codec.js";
 import { isRetryable } from "./refusals.js";
 import { computeBackoffMillis, sleepInBackground } from "./retry.js";
 import { CallError, type Endpoint } from "./transport.js";
 
 const MAX_BATCH_SIZE = 128;
+/** With the other fields of its requests, a batch stays below the 256 KiB that the wallet API relays. */
+const MAX_BATCH_PAYMENT_BYTES = 128 << 10;
 const FIRST_DELAY_MILLIS = 250;
 const MAX_DELAY_MILLIS = 2_000;
 
@@ -14,10 +18,14 @@ function isFinalReversal(outcome: SettlementOutcome | undefined): boolean {
   return outcome?.kind === "voided" || outcome?.kind === "refund_due";
 }
 
+/** A gateway that refuses only the excess of a batch is making progress. */
 function isGatewayFailure(outcome: SettlementOutcome | undefined): boolean {
-  return (
-    outcome === undefined || (outcome.kind === "refused" && ["unavailable", "unauthenticated"].includes(outcome.code))
-  );
+  return !isFinalReversal(outcome) && !(outcome?.kind === "refused" && outcome.code === "overloaded");
+}
+
+/** Returns whether the gateway may lack the current reversal key or revocations. */
+function indicatesOutdatedGateway(outcome: SettlementOutcome): boolean {
+  return outcome.kind === "refused" && ["reversal_key_unregistered", "unauthenticated"].includes(outcome.code);
 }
 
 /**
@@ -58,19 +66,27 @@ export class ReversalQueue {
 
   async #drainQueue(): Promise<void> {
     const failedGateways: Endpoint[] = [];
+    let isGatewayOutdated = false;
     for (let failureCount = 0; this.#payments.size > 0;) {
       if (failureCount > 0 || this.#payments.size < MAX_BATCH_SIZE) {
         await sleepInBackground(computeBackoffMillis(failureCount, FIRST_DELAY_MILLIS, MAX_DELAY_MILLIS));
       }
       if (this.#isStopped) return;
       const batch = this.#selectBatch(failureCount > 0);
-      const gateway = this.gateways.router.selectNextGateway((batch[0] as Payment).signedSpend.spend, failedGateways);
+      const { router } = this.gateways;
+      const { spend } = (batch[0] as Payment).signedSpend;
+      // Silence and overload do not count, because the handshakes with further gateways would overload those too.
+      const gateway: Endpoint = isGatewayOutdated
+        ? router.selectAmongAll(spend, failedGateways)
+        : router.selectNextGateway(spend, failedGateways);
       const outcomes = await this.gateways.reversePayments(gateway, this.credential, batch).catch((error) => {
         if (error instanceof CallError) return [];
         throw error;
       });
-      if (batch.some((_, index) => isGatewayFailure(outcomes[index]))) failedGateways.push(gateway);
       const reversed = batch.filter((_, index) => isFinalReversal(outcomes[index]));
+      const hasFailed = batch.some((_, index) => isGatewayFailure(outcomes[index]));
+      if (hasFailed || reversed.length === 0) failedGateways.push(gateway);
+      isGatewayOutdated ||= outcomes.some(indicatesOutdatedGateway);
       if (this.#isStopped) return;
       await this.onReversed(reversed);
       for (const payment of reversed) this.#payments.delete(payment);
@@ -85,9 +101,11 @@ export class ReversalQueue {
    */
   #selectBatch(isAfterFailure: boolean): Payment[] {
     const batch = isAfterFailure ? [...this.#unsentPayments].slice(-1) : [];
+    let byteCount = 0;
     for (const payment of this.#payments) {
-      if (batch.length === (isAfterFailure ? 1 : MAX_BATCH_SIZE)) break;
+      if (batch.length === (isAfterFailure ? 1 : MAX_BATCH_SIZE) || byteCount >= MAX_BATCH_PAYMENT_BYTES) break;
       batch.push(payment);
+      byteCount += encode(paymentCodec, payment).length;
     }
     for (const payment of batch) {
       this.#unsentPayments.delete(payment);

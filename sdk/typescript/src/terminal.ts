@@ -1,5 +1,4 @@
-import { decode, encode, enumeration, type Hex, struct } from "./codec.js";
-import { generateHex } from "./crypto.js";
+import { decode, encode, enumeration, fixedHex, type Hex, struct } from "./codec.js";
 import {
   type Credential,
   GatewayClient,
@@ -22,16 +21,25 @@ import {
 } from "./objects.js";
 import { paymentCodec } from "./payment-codec.js";
 import type { RefusalCode } from "./refusals.js";
-import { Deadline, retryUntil } from "./retry.js";
+import { computeBackoffMillis, Deadline, retryUntil, sleepInBackground } from "./retry.js";
 import { ReversalQueue } from "./reversals.js";
 import { type Change, Store } from "./store.js";
+import {
+  formatNoncePrefix,
+  MAX_SEED_AGE_MILLIS,
+  parseNonceTime,
+  type Seeds,
+  SuccessorNonces,
+} from "./successor-nonces.js";
 import { UptimeClock } from "./terminal-clock.js";
+import { CallError, type Endpoint } from "./transport.js";
 
 const INTENT_PREFIX = "intent/";
 const OUTCOME_PREFIX = "outcome/";
-const NONCE_TIME_DIGITS = 12;
+/** An intent has seeds until its tap is decided. */
+const SEEDS_PREFIX = "seeds/";
 const MAX_INTENT_COUNT = 100_000;
-const OUTCOME_RETENTION_MILLIS = 30 * 24 * 3_600_000;
+const OUTCOME_RETENTION_MILLIS = 30 * 24 * 3_600_000 + MAX_SEED_AGE_MILLIS;
 const PRUNE_INTERVAL_MILLIS = 3_600_000;
 const MAX_PRUNED_PER_TAP = 256;
 const DEFAULT_CALL_TIMEOUT_MILLIS = 30_000;
@@ -60,15 +68,13 @@ const tapRecordCodec = struct<TapRecord>({
   spend: spendCodec,
 });
 
-/** A nonce starts with the uptime, so that old outcomes form one key range. Its other 80 bits are random. */
-function formatNoncePrefix(timeMillis: number): Hex {
-  return Math.max(0, timeMillis).toString(16).padStart(NONCE_TIME_DIGITS, "0");
-}
+const seedsCodec = struct<Seeds>({ groupSeed: fixedHex(16), tapSeed: fixedHex(16) });
 
 function replaceIntent({ signedSpend: { spend } }: Payment, state: TapRecord["state"]): Change[] {
   const { nonce } = spend.paymentId;
   return [
     { key: INTENT_PREFIX + nonce },
+    { key: SEEDS_PREFIX + nonce },
     { key: OUTCOME_PREFIX + nonce, value: encode(tapRecordCodec, { state, spend }) },
   ];
 }
@@ -91,6 +97,9 @@ export class Terminal {
   readonly #gateways: GatewayClient;
   readonly #credential: Credential;
   readonly #reversals: ReversalQueue;
+  readonly #successors: SuccessorNonces;
+  /** The intents that an earlier process left undecided, until the ledger has been searched for their successors. */
+  readonly #undecidedIntents = new Map<Payment, Seeds>();
   readonly #openInvoices = new WeakSet<Invoice>();
   readonly #activeTaps = new Set<Promise<TapOutcome>>();
   #lastPruneMillis = Number.NEGATIVE_INFINITY;
@@ -107,6 +116,7 @@ export class Terminal {
     this.#store = store;
     this.#clock = clock;
     this.#gateways = gateways;
+    this.#successors = new SuccessorNonces(gateways.network.networkId, clock);
     this.#reversals = new ReversalQueue(gateways, credential, (payments) =>
       store.write(...payments.flatMap((payment) => replaceIntent(payment, "reversed"))),
     );
@@ -130,14 +140,22 @@ export class Terminal {
     const identity = `format 1, terminal ${terminalId} of merchant ${credential.merchant} on network ${network.networkId}`;
     const store = await Store.open(location, identity, true);
     const oldestNonce = (await store.findFirstKey(OUTCOME_PREFIX)) ?? "0";
-    const clock = await UptimeClock.load(store, Number.parseInt(oldestNonce.slice(0, NONCE_TIME_DIGITS), 16));
+    const clock = await UptimeClock.load(store, parseNonceTime(oldestNonce));
     const terminal = new Terminal(terminalId, credential, store, clock, gateways);
-    for (const payment of (await store.readAll(INTENT_PREFIX, paymentCodec)).values()) terminal.#reversals.add(payment);
+    const seedsByNonce = await store.readAll(SEEDS_PREFIX, seedsCodec);
+    for (const [nonce, payment] of await store.readAll(INTENT_PREFIX, paymentCodec)) {
+      const seeds = seedsByNonce.get(nonce);
+      if (seeds === undefined) terminal.#reversals.add(payment);
+      else terminal.#undecidedIntents.set(payment, seeds);
+    }
+    terminal.#resolveUndecidedIntents().catch((error) => {
+      terminal.#reversals.failure = error;
+    });
     return terminal;
   }
 
   get pendingReversalCount(): number {
-    return this.#reversals.size;
+    return this.#reversals.size + this.#undecidedIntents.size;
   }
 
   /** Finds the nearest gateways and connects to them before the first tap. Returns how many take payments. */
@@ -157,7 +175,7 @@ export class Terminal {
   beginTap(amount: bigint): Invoice {
     const paymentId = Object.freeze({
       terminalId: this.terminalId,
-      nonce: formatNoncePrefix(this.#clock.timeMillis) + generateHex(10),
+      nonce: this.#successors.createNonce(),
     });
     const invoice = Object.freeze({ payee: this.#credential.merchant, amount, paymentId });
     encode(invoiceCodec, invoice);
@@ -207,7 +225,7 @@ export class Terminal {
   async awaitReversals(timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<void> {
     await retryUntil("the pending reversals", new Deadline(timeoutMillis), async () => {
       if (this.#reversals.failure !== undefined) throw this.#reversals.failure;
-      return this.#reversals.size === 0 ? true : undefined;
+      return this.pendingReversalCount === 0 ? true : undefined;
     });
   }
 
@@ -232,8 +250,14 @@ export class Terminal {
     options: SubmitOptions,
   ): Promise<TapOutcome> {
     const { extraVotes = 0, includeCertificate = false } = options;
-    const intent = { key: INTENT_PREFIX + invoice.paymentId.nonce, value: encode(paymentCodec, payment) };
-    await Promise.all([this.#store.write(intent, this.#clock.createChange()), this.#pruneOutcomes()]);
+    const { nonce } = invoice.paymentId;
+    const seeds = this.#successors.recordSubmission();
+    const changes = [
+      { key: INTENT_PREFIX + nonce, value: encode(paymentCodec, payment) },
+      { key: SEEDS_PREFIX + nonce, value: encode(seedsCodec, seeds) },
+      this.#clock.createChange(),
+    ];
+    await Promise.all([this.#store.write(...changes), this.#pruneOutcomes()]);
     const request = {
       credential: this.#credential,
       payment,
@@ -245,10 +269,50 @@ export class Terminal {
     try {
       outcome = await this.#gateways.submitPayment(request, deadline);
     } finally {
-      if (outcome?.kind !== "accepted") this.#reversals.add(payment);
+      if (outcome?.kind !== "accepted") {
+        this.#successors.recordFailure(seeds);
+        this.#reversals.add(payment);
+        await this.#store.write({ key: SEEDS_PREFIX + nonce });
+      }
     }
-    if (outcome.kind === "accepted") await this.#store.write(...replaceIntent(payment, "accepted"));
+    if (outcome.kind === "accepted") {
+      await this.#store.write(...replaceIntent(payment, "accepted"));
+      this.#successors.recordAcceptance(nonce, seeds);
+    }
     return outcome.kind === "pending" ? { kind: "timed_out" } : outcome;
+  }
+
+  async #resolveUndecidedIntents(): Promise<void> {
+    await Promise.all(
+      [...this.#undecidedIntents].map(async ([payment, seeds]) => {
+        let wasAccepted = false;
+        const askedGateways: Endpoint[] = [];
+        for (const nonce of this.#successors.listSuccessors(seeds))
+          wasAccepted ||= await this.#isOnLedger(nonce, askedGateways);
+        if (wasAccepted) await this.#store.write(...replaceIntent(payment, "accepted"));
+        else this.#reversals.add(payment);
+        this.#undecidedIntents.delete(payment);
+      }),
+    );
+  }
+
+  /** Repeats until the ledger has answered: any other error, such as a rejected API key, shows nothing. */
+  async #isOnLedger(nonce: Hex, askedGateways: Endpoint[]): Promise<boolean> {
+    for (let attemptIndex = 0; !this.#isClosed; attemptIndex++) {
+      try {
+        await this.#gateways.attemptLookup(this.#credential, { terminalId: this.terminalId, nonce }, askedGateways);
+        return true;
+      } catch (error) {
+        if (!(error instanceof CallError)) throw error;
+        if (error.code === "NOT_FOUND") {
+          // The next lookup starts at the gateway that has answered.
+          askedGateways.pop();
+          return false;
+        }
+      }
+      await sleepInBackground(computeBackoffMillis(attemptIndex, 100, 2_000));
+    }
+    throw new Error("the terminal is closed");
   }
 
   async #pruneOutcomes(): Promise<void> {

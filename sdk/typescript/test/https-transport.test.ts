@@ -37,3 +37,19 @@ test("a relayed answer is refused if it is changed, replayed or from another par
     /has not signed/,
   );
 });
+
+test("calls leave a gateway that cannot reach their node", async (context) => {
+  let cutOffOrigin: string | undefined;
+  context.mock.method(globalThis, "fetch", async (url: string) => {
+    cutOffOrigin ??= new URL(url).origin;
+    return url.startsWith(cutOffOrigin)
+      ? Response.json({ error: { code: "timeout", message: "the node is silent" } }, { status: 504 })
+      : new Response(Uint8Array.of(7));
+  });
+  const transport = new HttpsTransport(NETWORK, ["https://127.0.0.1:1", "https://127.0.0.1:2"]);
+  const method = { id: 1, request: u8, response: u8, needsNoAttestation: true };
+  const callLedger = () => transport.call(NETWORK.getRegistryPartition(), method, 0, 60_000);
+
+  await assert.rejects(callLedger(), /TIMEOUT/);
+  assert.deepEqual([await callLedger(), await callLedger()], [7, 7]);
+});

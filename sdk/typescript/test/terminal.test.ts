@@ -3,7 +3,9 @@ import { cpSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Invoice, Payment } from "../src/objects.js";
+import { encode } from "../src/codec.js";
+import { StoreSeal } from "../src/node/store-seal.js";
+import type { Invoice, Payment, ProvenLock } from "../src/objects.js";
 import { paymentCodec } from "../src/payment-codec.js";
 import { CorruptStoreError } from "../src/store-errors.js";
 import { Terminal } from "../src/terminal.js";
@@ -11,7 +13,8 @@ import { CallError } from "../src/transport.js";
 import { createDirectory, failCall, MockTransport, NETWORK, PROBE, waitUntil } from "./fixtures.js";
 import { ANCHORS, decodeVector } from "./vectors.js";
 
-const [SUBMIT, REVERSE, SUBMIT_WITH_ADVICE] = [400, 405, 430];
+const [SUBMIT, REVERSE, SUBMIT_WITH_ADVICE, FIND_PAYMENT] = [400, 405, 430, 441];
+const NOT_FOUND = new CallError("NOT_FOUND", "the mock ledger holds no such payment");
 const OVERLOADED = { kind: "refused", code: "overloaded" };
 const API_KEY = `so1_${ANCHORS.ledgerKey}_7_${"00".repeat(32)}`;
 const ACCEPTED = { kind: "accepted", certificate: undefined };
@@ -29,6 +32,22 @@ function createPayment({ payee, amount, paymentId }: Invoice): Payment {
   return payment;
 }
 
+/** Pays with eight inputs, each with a Merkle proof. */
+function createLargePayment(invoice: Invoice): Payment {
+  const { signedSpend, locks } = createPayment(invoice);
+  const spend = {
+    ...signedSpend.spend,
+    inputs: Array.from({ length: 8 }, (_, index) => ({
+      lockId: `0${index}`.repeat(32),
+      offset: 0n,
+      amount: invoice.amount / 8n,
+    })),
+  };
+  const { lock, proof } = locks[0] as ProvenLock;
+  const path = { directions: 0n, siblings: Array(12).fill("00".repeat(32)) };
+  return { signedSpend: { ...signedSpend, spend }, locks: Array(8).fill({ lock, proof: { ...proof, path } }) };
+}
+
 /** Returns a handler that gives one answer per call. A function is called for its answer. */
 function answerInOrder(...answers: unknown[]) {
   return async () => {
@@ -43,7 +62,11 @@ async function openTerminal(
   directory = createDirectory(),
   hedgeDelayMillis = 60_000,
 ) {
-  const transport = new MockTransport({ [REVERSE]: (requests: unknown[]) => requests.map(() => VOIDED), ...handlers });
+  const transport = new MockTransport({
+    [REVERSE]: (requests: unknown[]) => requests.map(() => VOIDED),
+    [FIND_PAYMENT]: () => Promise.reject(NOT_FOUND),
+    ...handlers,
+  });
   const terminal = await Terminal.open(NETWORK, directory, API_KEY, { transport, hedgeDelayMillis });
   context.after(() => terminal.close());
   const invoice = terminal.beginTap(280n);
@@ -337,4 +360,80 @@ test("an outcome is kept for 30 days of uptime, whatever the wall clock says", a
     assert.equal((await terminal.getTap(first.invoice.paymentId))?.state, expectedState);
     await terminal.close();
   }
+});
+
+for (const [tapCount, failedCount, laterCount] of [
+  [1, 0, 1],
+  [20, 0, 1],
+  [3, 1, 2],
+] as const) {
+  test(`a copy taken during ${tapCount} taps reverses only the ${failedCount} that failed`, async (context) => {
+    const replies: ((outcomes: unknown[]) => void)[] = [];
+    const paymentsByNonce = new Map<string, Payment>();
+    const original = await openTerminal(context, {
+      [SUBMIT]: ([{ payment }]: [{ payment: Payment }]) => {
+        paymentsByNonce.set(payment.signedSpend.spend.paymentId.nonce, payment);
+        return replies.length < tapCount ? new Promise((resolve) => replies.push(resolve)) : [ACCEPTED];
+      },
+    });
+    const taps = Array.from({ length: tapCount }, () => submitTap(original.terminal));
+    await waitUntil(() => replies.length === tapCount);
+    const [directory, nonces] = [copyDirectory(original.directory), [...paymentsByNonce.keys()]];
+    for (const [index, reply] of replies.entries())
+      reply([index < failedCount ? { kind: "refused", code: "conflict" } : ACCEPTED]);
+    await Promise.all(taps);
+    for (let index = 0; index < laterCount; index++) await submitTap(original.terminal);
+
+    let lookupCount = 0;
+    const findPayment = ({ paymentId }: Invoice) => {
+      if (lookupCount++ === 0) throw new CallError("UNAUTHENTICATED", "the mock gateway lacks the new key");
+      return paymentsByNonce.get(paymentId.nonce)?.signedSpend.spend ?? Promise.reject(NOT_FOUND);
+    };
+    const { terminal } = await openTerminal(context, { [FIND_PAYMENT]: findPayment }, directory);
+    await terminal.awaitReversals();
+    for (const [index, nonce] of nonces.entries()) {
+      assert.equal(
+        (await terminal.getTap({ terminalId: 7n, nonce }))?.state,
+        index < failedCount ? "reversed" : "accepted",
+      );
+    }
+  });
+}
+
+test("a reopened terminal reverses a backlog without lookups, in batches that the wallet API relays", async (context) => {
+  const first = await openTerminal(context, {
+    [SUBMIT]: () => [{ kind: "refused", code: "conflict" }],
+    [REVERSE]: failCall,
+  });
+  await Promise.all(
+    Array.from({ length: 128 }, () => {
+      const invoice = first.terminal.beginTap(8n);
+      return first.terminal.submit(invoice, createLargePayment(invoice), LONG_TIMEOUT);
+    }),
+  );
+  await first.terminal.close();
+
+  const { terminal, transport } = await openTerminal(context, { [FIND_PAYMENT]: failCall }, first.directory);
+  await terminal.awaitReversals();
+  const byteCounts = transport
+    .getCalls(REVERSE)
+    .map(({ request }) =>
+      (request as Payment[]).reduce((sum, payment) => sum + encode(paymentCodec, payment).length, 0),
+    );
+  assert.ok(byteCounts.reduce((sum, count) => sum + count) > 256 << 10);
+  assert.ok(Math.max(...byteCounts) < 200 << 10);
+});
+
+test("an acceptance that is stored is reported although its seal cannot be written", async (context) => {
+  const { terminal, directory, invoice, payment } = await openTerminal(context, {
+    [SUBMIT]: () => {
+      context.mock.method(StoreSeal.prototype, "writeCommitCount", () => Promise.reject(new Error("ENOSPC")));
+      return [ACCEPTED];
+    },
+  });
+  assert.deepEqual(await terminal.submit(invoice, payment, LONG_TIMEOUT), ACCEPTED);
+  await assert.rejects(submitTap(terminal), /ENOSPC/);
+  await terminal.close();
+  const reopened = await openTerminal(context, {}, directory);
+  assert.equal((await reopened.terminal.getTap(invoice.paymentId))?.state, "accepted");
 });

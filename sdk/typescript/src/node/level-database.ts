@@ -61,6 +61,7 @@ export class LevelDatabase implements Database {
   readonly #seal: StoreSeal;
   #summary: Summary;
   #durableLogNames = "";
+  #sealFailure: unknown;
 
   private constructor(lock: DirectoryLock, database: Level, seal: StoreSeal, summary: Summary) {
     this.#lock = lock;
@@ -122,6 +123,7 @@ export class LevelDatabase implements Database {
   }
 
   async commit(changedValues: ReadonlyMap<string, Uint8Array | undefined>): Promise<void> {
+    if (this.#sealFailure !== undefined) throw this.#sealFailure;
     const values = new Map(changedValues);
     const oldValues = await this.#database.getMany([...values.keys()]);
     if (values.size === 0) return;
@@ -136,7 +138,10 @@ export class LevelDatabase implements Database {
       { sync: true },
     );
     await this.#syncLogNames();
-    await this.#seal.writeCommitCount(this.#summary.commitCount);
+    // The commit takes effect at the next opening even without its seal, so only later ones may be reported as failed.
+    await this.#seal.writeCommitCount(this.#summary.commitCount).catch((error) => {
+      this.#sealFailure = error;
+    });
   }
 
   /** LevelDB starts a new log without an fsync of its directory, so a power loss could drop the log's name. */

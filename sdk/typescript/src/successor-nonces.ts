@@ -1,0 +1,91 @@
+import { count, encode, type Hex } from "./codec.js";
+import { computeHash, generateHex } from "./crypto.js";
+import type { UptimeClock } from "./terminal-clock.js";
+
+const TIME_DIGITS = 12;
+const RANDOM_BYTES = 10;
+const SUCCESSOR_COUNT = 8;
+const MAX_PROOF_COUNT = 1024;
+/** A successor has the time of its seed, so a nonce's time precedes its tap by at most this much. */
+export const MAX_SEED_AGE_MILLIS = 7 * 24 * 3_600_000;
+
+/** A seed has the form of a nonce. */
+export type Seeds = { groupSeed: Hex; tapSeed: Hex };
+/** A seed whose taps are all accepted, and of which no successor has been accepted yet. */
+type Proof = { seed: Hex; groupSeed: Hex; issuedNonces: Hex[] };
+
+/** A nonce starts with the uptime, so that old outcomes form one key range. Its other 80 bits are unpredictable. */
+export function formatNoncePrefix(timeMillis: number): Hex {
+  return Math.max(0, timeMillis).toString(16).padStart(TIME_DIGITS, "0");
+}
+
+export function parseNonceTime(nonce: Hex): number {
+  return Number.parseInt(nonce.slice(0, TIME_DIGITS), 16);
+}
+
+/**
+ * Lets the network prove that a terminal accepted a tap. An intent is stored with random seeds, and after its acceptance
+ * the next nonces are derived from one of them. An outdated copy of the store, in which the tap is still undecided, finds
+ * such a successor on the ledger and does not reverse the tap. Only the process that drew a seed issues its successors,
+ * so no copy or restart can issue a nonce twice.
+ *
+ * Overlapping taps share a group seed, so that one later tap proves them all. A tap's own seed is used while another of
+ * its group is undecided, or if one has failed.
+ */
+export class SuccessorNonces {
+  #proofs: Proof[] = [];
+  #group: { seed: Hex; undecidedCount: number } | undefined;
+
+  constructor(
+    readonly networkId: Hex,
+    readonly clock: UptimeClock,
+  ) {}
+
+  createNonce(): Hex {
+    this.#proofs = this.#proofs.filter(
+      ({ seed }) => this.clock.timeMillis - parseNonceTime(seed) < MAX_SEED_AGE_MILLIS,
+    );
+    const proof = this.#proofs.shift();
+    if (proof === undefined) return this.#generateNonce();
+    const nonce = this.#deriveSuccessor(proof.seed, proof.issuedNonces.length);
+    if (proof.issuedNonces.push(nonce) < SUCCESSOR_COUNT) this.#proofs.push(proof);
+    return nonce;
+  }
+
+  /** Returns the seeds to store with the tap's intent. */
+  recordSubmission(): Seeds {
+    this.#group ??= { seed: this.#generateNonce(), undecidedCount: 0 };
+    this.#group.undecidedCount++;
+    return { groupSeed: this.#group.seed, tapSeed: this.#generateNonce() };
+  }
+
+  /** Requires that the acceptance is durable. */
+  recordAcceptance(nonce: Hex, { groupSeed, tapSeed }: Seeds): void {
+    const isGroupAccepted = this.#group?.seed === groupSeed && --this.#group.undecidedCount === 0;
+    if (isGroupAccepted) this.#group = undefined;
+    this.#proofs = this.#proofs
+      .filter((proof) => !proof.issuedNonces.includes(nonce) && !(isGroupAccepted && proof.groupSeed === groupSeed))
+      .slice(1 - MAX_PROOF_COUNT);
+    this.#proofs.push({ seed: isGroupAccepted ? groupSeed : tapSeed, groupSeed, issuedNonces: [] });
+  }
+
+  recordFailure({ groupSeed }: Seeds): void {
+    if (this.#group?.seed === groupSeed) this.#group = undefined;
+  }
+
+  /** Returns the nonces of which each would prove the acceptance, the likeliest first. */
+  listSuccessors({ groupSeed, tapSeed }: Seeds): Hex[] {
+    return Array.from({ length: SUCCESSOR_COUNT }, (_, index) =>
+      [groupSeed, tapSeed].map((seed) => this.#deriveSuccessor(seed, index)),
+    ).flat();
+  }
+
+  #generateNonce(): Hex {
+    return formatNoncePrefix(this.clock.timeMillis) + generateHex(RANDOM_BYTES);
+  }
+
+  #deriveSuccessor(seed: Hex, index: number): Hex {
+    const hash = computeHash(this.networkId, "terminal/successor", seed, encode(count, index));
+    return seed.slice(0, TIME_DIGITS) + hash.slice(0, 2 * RANDOM_BYTES);
+  }
+}
