@@ -27,7 +27,6 @@ import {
 } from "./common.js";
 
 const API_KEY_ITEM = "signonce/till/apiKey";
-const REFUND_ID = 1n;
 /** A cashier can wait longer than a gate. */
 const TAP_TIMEOUT_MILLIS = 10_000;
 
@@ -45,7 +44,7 @@ function describeFailure(outcome: TapOutcome): string {
 }
 
 /** Names a tap in the terminal's store, which alone knows its outcome. */
-type TapReference = { nonce: string; amount: string; timeMillis: number; refund?: "requested" | "confirmed" };
+type TapReference = { nonce: string; amount: string; timeMillis: number; refund?: "requested" | "confirmed"; refundId?: number };
 type RecentTaps = { lastRequest?: TapReference; lastSale?: TapReference };
 
 /** Serves one request at a time, so that the status is always about the latest one. */
@@ -124,10 +123,15 @@ class TillPage {
     await this.#runExclusively("Refunding…", async () => {
       const tap = await this.#getTap(sale);
       if (tap === undefined) throw new Error("Not refunded: this till no longer has that sale.");
+      const { refundId = 1 } = sale;
       this.#saveRecentTaps({ lastSale: { ...sale, refund: "requested" } });
-      const outcome = await this.terminal.refund({ spend: tap.spend, refundId: REFUND_ID, amount });
-      this.#saveRecentTaps({ lastSale: { ...sale, refund: outcome.kind === "refused" ? undefined : "confirmed" } });
-      if (outcome.kind === "refused") throw new Error(`Not refunded: ${outcome.code.replaceAll("_", " ")}.`);
+      const outcome = await this.terminal.refund({ spend: tap.spend, refundId: BigInt(refundId), amount });
+      if (outcome.kind === "refused") {
+        // A refusal is final for its ID. No ID can refund the whole amount a second time.
+        this.#saveRecentTaps({ lastSale: { ...sale, refund: undefined, refundId: refundId + 1 } });
+        throw new Error(`Not refunded: ${outcome.code.replaceAll("_", " ")}.`);
+      }
+      this.#saveRecentTaps({ lastSale: { ...sale, refund: "confirmed" } });
       showStatus(`Refunded ${formatAmount(amount)}`, "success");
     });
   }

@@ -126,6 +126,15 @@ export class Network implements TrustAnchors {
     return this.#partitions[this.computeRangeIndex(subject, this.#partitions.length)] as Endpoint;
   }
 
+  /** An API key does not name its acquirer, and any other that received it could reverse the merchant's payments. */
+  getOnlyAcquirer(): string | undefined {
+    const acquirers = [...new Set(this.#gatewayGroups.flat().map(({ organization }) => organization))];
+    if (acquirers.length > 1) {
+      throw new RangeError(`acquirer must name the issuer of the API key, one of: ${acquirers.join(", ")}`);
+    }
+    return acquirers[0];
+  }
+
   /** Returns the gateway groups of `acquirer`, by default the organization of the first group. */
   getGatewayGroups(acquirer = this.#gatewayGroups[0]?.[0]?.organization): Endpoint[][] {
     const groups = this.#gatewayGroups.filter((members) => members[0]?.organization === acquirer);

@@ -136,7 +136,8 @@ export class Terminal {
         `terminalId=${options.terminalId} does not fit an apiKey of terminal=${credential.terminalId ?? "merchant"}`,
       );
     }
-    const gateways = new GatewayClient(network, createTransport(network, options), options);
+    const acquirer = options.acquirer ?? network.getOnlyAcquirer();
+    const gateways = new GatewayClient(network, createTransport(network, options), { ...options, acquirer });
     const identity = `format 1, terminal ${terminalId} of merchant ${credential.merchant} on network ${network.networkId}`;
     const store = await Store.open(location, identity, true);
     const oldestNonce = (await store.findFirstKey(OUTCOME_PREFIX)) ?? "0";

@@ -39,6 +39,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli injects the required group.
 final class PayCommand extends WalletSubcommand {
     private static final Duration REVERSAL_TIMEOUT_MARGIN = Duration.ofSeconds(10);
+    private static final long MIN_REVERSAL_TIMEOUT_MILLIS = 3_000;
 
     private record Paid(
             Hash spendId, long amount, PublicKey merchant, long latencyMillis, long spendable, boolean resumed) {}
@@ -60,6 +61,9 @@ final class PayCommand extends WalletSubcommand {
 
     @Option(names = "--api-key-file", paramLabel = "FILE", description = "A file with a terminal's API key.")
     private @Nullable Path apiKeyFile;
+
+    @Option(names = "--acquirer", paramLabel = "NAME", description = "The issuer of the API key, if the network has several acquirers.")
+    private @Nullable String acquirer;
 
     @Option(
             names = "--timeout-ms",
@@ -88,9 +92,8 @@ final class PayCommand extends WalletSubcommand {
                 ? GatewayCredential.parseApiKey(
                         AtomicFiles.readPrivate(apiKeyFile).strip())
                 : SampleMerchant.open(loadLocalCluster("use --api-key-file")).issueCredential(1);
-        Path terminalDirectory =
-                directory.resolve("terminals").resolve(credential.merchant() + "-" + credential.terminalId());
-        try (Terminal terminal = Terminal.open(network, terminalDirectory, credential)) {
+        var terminals = new WalletTerminals(network, directory);
+        try (Terminal terminal = terminals.openTerminal(new WalletTerminals.Access(credential.toApiKey(), network.resolveAcquirer(acquirer)))) {
             RetryRecord.runOnce(
                     directory,
                     List.of("pay", credential.merchant(), credential.terminalId(), price.amount),
@@ -105,7 +108,7 @@ final class PayCommand extends WalletSubcommand {
                             printAcceptance(wallet, earlier, 0, /* isResumed= */ true);
                         } else {
                             retry.discardValues();
-                            submitNewTap(wallet, terminal, retry);
+                            submitNewTap(wallet, terminals, terminal, retry);
                         }
                     });
         }
@@ -141,7 +144,7 @@ final class PayCommand extends WalletSubcommand {
                         .formatted(payment.id(), reason));
     }
 
-    private void submitNewTap(Wallet wallet, Terminal terminal, RetryRecord retry) throws IOException {
+    private void submitNewTap(Wallet wallet, WalletTerminals terminals, Terminal terminal, RetryRecord retry) throws IOException {
         Tap tap = terminal.beginTap(price.amount);
         if (terminal.connect() == 0) {
             throw new CommandException(ExitCode.UNAVAILABLE, "unavailable", "no gateway is ready; nothing was signed");
@@ -154,7 +157,9 @@ final class PayCommand extends WalletSubcommand {
         if (!result.isAccepted()) {
             retry.discardValues();
         }
-        awaitReversals(terminal);
+        if (!terminals.finishReversals(terminal, tap.getCredential(), Duration.ofMillis(Math.max(timeoutMillis, MIN_REVERSAL_TIMEOUT_MILLIS)))) {
+            output.printProgress("A failed tap is not reversed yet; 'signonce wallet sync' resumes the reversal.");
+        }
         if (result.refusal() == RefusalCode.CONFLICT) {
             resynchronizeOffsets(wallet);
         }
@@ -171,14 +176,6 @@ final class PayCommand extends WalletSubcommand {
                 new Paid(
                         payment.id(), price.amount, payment.spend().payee().key(), latencyMillis, spendable, isResumed),
                 "%s %d left to spend.%nSpend %s".formatted(summary, spendable, payment.id()));
-    }
-
-    private void awaitReversals(Terminal terminal) {
-        try {
-            terminal.awaitReversals(Duration.ofMillis(timeoutMillis));
-        } catch (CallFailedException _) {
-            output.printProgress("A failed tap is not reversed yet; the next 'wallet pay' resumes the reversal.");
-        }
     }
 
     /** Another device has signed the same coins, and perhaps the next ones too. */

@@ -1,4 +1,7 @@
 package org.signonce.cli.wallet;
+import org.signonce.runtime.config.AtomicFiles;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -105,19 +108,35 @@ public final class WalletCommand {
     @Command(
             name = "sync",
             description =
-                    "Run the wallet's maintenance: release the coins of abandoned taps, merge locks, repeat pending transfers, "
+                    "Run the wallet's maintenance: reverse failed payments, release the coins of abandoned taps, merge locks, repeat pending transfers, "
                             + "renew and reclaim expiring locks, and leave a retired or compromised committee.")
     static final class Synchronize extends WalletSubcommand {
         @Option(names = "--wait", description = "Repeat until abandoned taps are released and no funds are pending.")
         private boolean waiting;
 
+        @Option(names = "--api-key-file", paramLabel = "FILE", description = "A terminal's current API key, for the reversal of a failed 'wallet pay'.")
+        private @Nullable Path apiKeyFile;
+
+    @Option(names = "--acquirer", paramLabel = "NAME", description = "The issuer of the API key, if the network has several acquirers.")
+    private @Nullable String acquirer;
+
         @Override
-        void execute() {
+        void execute() throws IOException {
             try (Wallet wallet = openWallet()) {
+                var terminals = new WalletTerminals(readNetwork(), directory);
+                if (apiKeyFile != null) {
+                    String apiKey = AtomicFiles.readPrivate(apiKeyFile).strip();
+                    terminals.openTerminal(new WalletTerminals.Access(apiKey, terminals.network().resolveAcquirer(acquirer))).close();
+                }
+                List<String> pendingTerminals = terminals.deliverReversals();
                 if (waiting) {
                     createWaiter(wallet).finishMaintenance();
                 } else {
                     wallet.synchronize();
+                }
+                if (!pendingTerminals.isEmpty()) {
+                    throw new CommandException(ExitCode.UNAVAILABLE, "pending",
+                            "a failed 'wallet pay' at terminals=%s is not reversed yet; repeat the command, and if that fails, add --api-key-file with the terminal's current key".formatted(pendingTerminals));
                 }
                 printBalance(wallet.getBalance());
             }

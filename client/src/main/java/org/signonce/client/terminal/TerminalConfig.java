@@ -7,7 +7,7 @@ import org.signonce.protocol.Committee;
 /**
  * The settings of a {@link TerminalHost}.
  *
- * @param acquirer the organization whose gateways to use; null if the network has one acquirer
+ * @param acquirer the organization that issued the credentials; may be null only if the network has one acquirer
  * @param throttlesTaps whether {@link TerminalHost#hasCapacity} follows the state and the advice of the gateways
  * @param flushIntervalMicros the least time between two log writes; an idle host writes at once
  * @param maxPendingReversals bounds memory, about 1 kB each; at this backlog taps are refused as overloaded
@@ -27,6 +27,10 @@ public record TerminalConfig(
         Arguments.requirePositive("maxPendingReversals", maxPendingReversals);
         Arguments.requireInRange("extraVotes", extraVotes, 0, Committee.MAX_SIZE);
         Arguments.requireNonNegative("extraVotesMinAmount", extraVotesMinAmount);
+    }
+
+    public TerminalConfig withAcquirer(String organization) {
+        return new TerminalConfig(organization, throttlesTaps, flushIntervalMicros, maxPendingReversals, extraVotes, extraVotesMinAmount);
     }
 
     public TerminalConfig withThrottle(boolean isEnabled) {

@@ -72,7 +72,7 @@ public final class TerminalHost {
         this.networkId = directory.parameters().networkId();
         this.config = config;
         this.observer = observer;
-        this.router = new GatewayRouter(environment, directory, config.acquirer());
+        this.router = new GatewayRouter(environment, directory, directory.resolveAcquirer(config.acquirer()));
         this.client = new GatewayClient(environment);
         this.dispatcher = new PaymentDispatcher(environment, router, MIN_HEDGE_DELAY_MILLIS);
         this.finder = new PaymentFinder(environment, router, client);

@@ -108,6 +108,24 @@ public record NetworkDirectory(
                 .toList();
     }
 
+    /** Returns the organizations that run gateways. */
+    public List<String> listAcquirers() {
+        return gatewayGroups.stream().flatMap(group -> group.members().stream()).map(Endpoint::organization).distinct().toList();
+    }
+
+    /**
+     * Returns {@code acquirer}, or the only one if it is null. An API key does not name its acquirer, and any other that
+     * received the key could reverse the merchant's payments.
+     */
+    public String resolveAcquirer(@Nullable String acquirer) {
+        List<String> acquirers = listAcquirers();
+        if (acquirer == null ? acquirers.size() != 1 : !acquirers.contains(acquirer)) {
+            throw new IllegalArgumentException(
+                    "acquirer must name the issuer of the API key, one of %s, got %s".formatted(acquirers, acquirer == null ? "none" : acquirer));
+        }
+        return acquirer == null ? acquirers.getFirst() : acquirer;
+    }
+
     /** Returns the other node of the ledger pair of {@code node}, or null if it belongs to no pair. */
     public @Nullable Endpoint findLedgerPeer(Endpoint node) {
         for (LedgerPartition partition : ledgerPartitions) {
