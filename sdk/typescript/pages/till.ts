@@ -44,7 +44,13 @@ function describeFailure(outcome: TapOutcome): string {
 }
 
 /** Names a tap in the terminal's store, which alone knows its outcome. */
-type TapReference = { nonce: string; amount: string; timeMillis: number; refund?: "requested" | "confirmed"; refundId?: number };
+type TapReference = {
+  nonce: string;
+  amount: string;
+  timeMillis: number;
+  refund?: "requested" | "confirmed";
+  refundId?: number;
+};
 type RecentTaps = { lastRequest?: TapReference; lastSale?: TapReference };
 
 /** Serves one request at a time, so that the status is always about the latest one. */

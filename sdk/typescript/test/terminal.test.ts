@@ -4,13 +4,14 @@ import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { encode } from "../src/codec.js";
+import { Network } from "../src/network.js";
 import { StoreSeal } from "../src/node/store-seal.js";
 import type { Invoice, Payment, ProvenLock } from "../src/objects.js";
 import { paymentCodec } from "../src/payment-codec.js";
 import { CorruptStoreError } from "../src/store-errors.js";
 import { Terminal } from "../src/terminal.js";
 import { CallError } from "../src/transport.js";
-import { createDirectory, failCall, MockTransport, NETWORK, PROBE, waitUntil } from "./fixtures.js";
+import { createDirectory, failCall, MockTransport, NETWORK, NETWORK_FILE, PROBE, waitUntil } from "./fixtures.js";
 import { ANCHORS, decodeVector } from "./vectors.js";
 
 const [SUBMIT, REVERSE, SUBMIT_WITH_ADVICE, FIND_PAYMENT] = [400, 405, 430, 441];
@@ -436,4 +437,15 @@ test("an acceptance that is stored is reported although its seal cannot be writt
   await terminal.close();
   const reopened = await openTerminal(context, {}, directory);
   assert.equal((await reopened.terminal.getTap(invoice.paymentId))?.state, "accepted");
+});
+
+test("a terminal does not guess which of several acquirers issued its API key", async () => {
+  const network = new Network({
+    ...NETWORK_FILE,
+    organizations: [...NETWORK_FILE.organizations, { name: "other", ca_certificate: "unused" }],
+    gateway_groups: [{ members: [5, 6, 7].map((port) => `other@127.0.0.1:${port}`) }, ...NETWORK_FILE.gateway_groups],
+  });
+  const transport = new MockTransport({});
+  await assert.rejects(Terminal.open(network, createDirectory(), API_KEY, { transport }), /one of: other, test/);
+  await (await Terminal.open(network, createDirectory(), API_KEY, { transport, acquirer: "test" })).close();
 });

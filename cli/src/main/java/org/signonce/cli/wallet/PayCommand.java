@@ -62,7 +62,10 @@ final class PayCommand extends WalletSubcommand {
     @Option(names = "--api-key-file", paramLabel = "FILE", description = "A file with a terminal's API key.")
     private @Nullable Path apiKeyFile;
 
-    @Option(names = "--acquirer", paramLabel = "NAME", description = "The issuer of the API key, if the network has several acquirers.")
+    @Option(
+            names = "--acquirer",
+            paramLabel = "NAME",
+            description = "The issuer of the API key, if the network has several acquirers.")
     private @Nullable String acquirer;
 
     @Option(
@@ -93,7 +96,8 @@ final class PayCommand extends WalletSubcommand {
                         AtomicFiles.readPrivate(apiKeyFile).strip())
                 : SampleMerchant.open(loadLocalCluster("use --api-key-file")).issueCredential(1);
         var terminals = new WalletTerminals(network, directory);
-        try (Terminal terminal = terminals.openTerminal(new WalletTerminals.Access(credential.toApiKey(), network.resolveAcquirer(acquirer)))) {
+        try (Terminal terminal = terminals.openTerminal(
+                new WalletTerminals.Access(credential.toApiKey(), network.resolveAcquirer(acquirer)))) {
             RetryRecord.runOnce(
                     directory,
                     List.of("pay", credential.merchant(), credential.terminalId(), price.amount),
@@ -144,7 +148,8 @@ final class PayCommand extends WalletSubcommand {
                         .formatted(payment.id(), reason));
     }
 
-    private void submitNewTap(Wallet wallet, WalletTerminals terminals, Terminal terminal, RetryRecord retry) throws IOException {
+    private void submitNewTap(Wallet wallet, WalletTerminals terminals, Terminal terminal, RetryRecord retry)
+            throws IOException {
         Tap tap = terminal.beginTap(price.amount);
         if (terminal.connect() == 0) {
             throw new CommandException(ExitCode.UNAVAILABLE, "unavailable", "no gateway is ready; nothing was signed");
@@ -157,7 +162,10 @@ final class PayCommand extends WalletSubcommand {
         if (!result.isAccepted()) {
             retry.discardValues();
         }
-        if (!terminals.finishReversals(terminal, tap.getCredential(), Duration.ofMillis(Math.max(timeoutMillis, MIN_REVERSAL_TIMEOUT_MILLIS)))) {
+        if (!terminals.finishReversals(
+                terminal,
+                tap.getCredential(),
+                Duration.ofMillis(Math.max(timeoutMillis, MIN_REVERSAL_TIMEOUT_MILLIS)))) {
             output.printProgress("A failed tap is not reversed yet; 'signonce wallet sync' resumes the reversal.");
         }
         if (result.refusal() == RefusalCode.CONFLICT) {

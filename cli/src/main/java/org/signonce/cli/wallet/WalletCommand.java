@@ -1,12 +1,11 @@
 package org.signonce.cli.wallet;
-import org.signonce.runtime.config.AtomicFiles;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
@@ -15,6 +14,7 @@ import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.config.AtomicFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -114,11 +114,17 @@ public final class WalletCommand {
         @Option(names = "--wait", description = "Repeat until abandoned taps are released and no funds are pending.")
         private boolean waiting;
 
-        @Option(names = "--api-key-file", paramLabel = "FILE", description = "A terminal's current API key, for the reversal of a failed 'wallet pay'.")
+        @Option(
+                names = "--api-key-file",
+                paramLabel = "FILE",
+                description = "A terminal's current API key, for the reversal of a failed 'wallet pay'.")
         private @Nullable Path apiKeyFile;
 
-    @Option(names = "--acquirer", paramLabel = "NAME", description = "The issuer of the API key, if the network has several acquirers.")
-    private @Nullable String acquirer;
+        @Option(
+                names = "--acquirer",
+                paramLabel = "NAME",
+                description = "The issuer of the API key, if the network has several acquirers.")
+        private @Nullable String acquirer;
 
         @Override
         void execute() throws IOException {
@@ -126,7 +132,10 @@ public final class WalletCommand {
                 var terminals = new WalletTerminals(readNetwork(), directory);
                 if (apiKeyFile != null) {
                     String apiKey = AtomicFiles.readPrivate(apiKeyFile).strip();
-                    terminals.openTerminal(new WalletTerminals.Access(apiKey, terminals.network().resolveAcquirer(acquirer))).close();
+                    terminals
+                            .openTerminal(new WalletTerminals.Access(
+                                    apiKey, terminals.network().resolveAcquirer(acquirer)))
+                            .close();
                 }
                 List<String> pendingTerminals = terminals.deliverReversals();
                 if (waiting) {
@@ -135,8 +144,11 @@ public final class WalletCommand {
                     wallet.synchronize();
                 }
                 if (!pendingTerminals.isEmpty()) {
-                    throw new CommandException(ExitCode.UNAVAILABLE, "pending",
-                            "a failed 'wallet pay' at terminals=%s is not reversed yet; repeat the command, and if that fails, add --api-key-file with the terminal's current key".formatted(pendingTerminals));
+                    throw new CommandException(
+                            ExitCode.UNAVAILABLE,
+                            "pending",
+                            "a failed 'wallet pay' at terminals=%s is not reversed yet; repeat the command, and if that fails, add --api-key-file with the terminal's current key"
+                                    .formatted(pendingTerminals));
                 }
                 printBalance(wallet.getBalance());
             }

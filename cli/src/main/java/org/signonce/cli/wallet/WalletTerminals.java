@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.signonce.client.Terminal;
 import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.protocol.api.gateway.GatewayCredential;
@@ -35,7 +34,8 @@ record WalletTerminals(NetworkDirectory network, Path walletDirectory) {
 
     Terminal openTerminal(Access access) throws IOException {
         GatewayCredential credential = GatewayCredential.parseApiKey(access.apiKey());
-        Terminal terminal = Terminal.open(network, getDirectory(credential), credential, createConfig(access.acquirer()));
+        Terminal terminal =
+                Terminal.open(network, getDirectory(credential), credential, createConfig(access.acquirer()));
         try {
             AtomicFiles.writePrivate(getDirectory(credential).resolve(ACCESS_FILE_NAME), Json.format(access));
         } catch (IOException | RuntimeException exception) {
@@ -60,7 +60,8 @@ record WalletTerminals(NetworkDirectory network, Path walletDirectory) {
     List<String> deliverReversals() throws IOException {
         List<String> pendingNames = new ArrayList<>();
         if (Files.isDirectory(walletDirectory.resolve(DIRECTORY_NAME))) {
-            try (DirectoryStream<Path> directories = Files.newDirectoryStream(walletDirectory.resolve(DIRECTORY_NAME))) {
+            try (DirectoryStream<Path> directories =
+                    Files.newDirectoryStream(walletDirectory.resolve(DIRECTORY_NAME))) {
                 for (Path directory : directories) {
                     Matcher name = TERMINAL_NAME.matcher(directory.getFileName().toString());
                     if (name.matches() && !tryDeliverReversals(directory, name)) {
@@ -82,8 +83,13 @@ record WalletTerminals(NetworkDirectory network, Path walletDirectory) {
             }
         }
         // Without a key, the terminal can only count its reversals.
-        var tokenless = new GatewayCredential(new PublicKey(Hash.fromHex(name.group(1))), Long.parseLong(name.group(2)), Hash.ZERO);
-        try (Terminal terminal = Terminal.open(network, directory, tokenless, createConfig(network.listAcquirers().getFirst()))) {
+        var tokenless = new GatewayCredential(
+                new PublicKey(Hash.fromHex(name.group(1))), Long.parseLong(name.group(2)), Hash.ZERO);
+        try (Terminal terminal = Terminal.open(
+                network,
+                directory,
+                tokenless,
+                createConfig(network.listAcquirers().getFirst()))) {
             return terminal.getPendingReversalCount() == 0;
         }
     }

@@ -30,7 +30,8 @@ public record TerminalConfig(
     }
 
     public TerminalConfig withAcquirer(String organization) {
-        return new TerminalConfig(organization, throttlesTaps, flushIntervalMicros, maxPendingReversals, extraVotes, extraVotesMinAmount);
+        return new TerminalConfig(
+                organization, throttlesTaps, flushIntervalMicros, maxPendingReversals, extraVotes, extraVotesMinAmount);
     }
 
     public TerminalConfig withThrottle(boolean isEnabled) {

@@ -461,6 +461,20 @@ class TerminalHostTest {
         assertThat(gateways.listReversedIds()).containsExactly(payment.id());
     }
 
+    @Test
+    void doesNotGuessWhichOfSeveralAcquirersIssuedItsCredential() {
+        List<Endpoint> endpoints = Stream.concat(
+                        Stream.of(0, 1, 2).map(index -> Endpoint.parse("other@other-" + index + ":1")),
+                        ScriptedGateways.ENDPOINTS.stream())
+                .toList();
+        directory = ScriptedGateways.createDirectory(network, endpoints);
+        assertThatThrownBy(this::restartAfterPowerLoss).hasMessageContaining("[other, acquirer]");
+
+        config = config.withAcquirer("acquirer");
+        restartAfterPowerLoss();
+        assertThat(tapOnce().isAccepted()).isTrue();
+    }
+
     private void reopenSingle(NetworkDirectory opened) {
         machine.losePower();
         host = TerminalHost.openSingle(machine.boot(), opened, config, credential);

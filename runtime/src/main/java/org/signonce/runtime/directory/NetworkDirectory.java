@@ -110,7 +110,11 @@ public record NetworkDirectory(
 
     /** Returns the organizations that run gateways. */
     public List<String> listAcquirers() {
-        return gatewayGroups.stream().flatMap(group -> group.members().stream()).map(Endpoint::organization).distinct().toList();
+        return gatewayGroups.stream()
+                .flatMap(group -> group.members().stream())
+                .map(Endpoint::organization)
+                .distinct()
+                .toList();
     }
 
     /**
@@ -120,8 +124,8 @@ public record NetworkDirectory(
     public String resolveAcquirer(@Nullable String acquirer) {
         List<String> acquirers = listAcquirers();
         if (acquirer == null ? acquirers.size() != 1 : !acquirers.contains(acquirer)) {
-            throw new IllegalArgumentException(
-                    "acquirer must name the issuer of the API key, one of %s, got %s".formatted(acquirers, acquirer == null ? "none" : acquirer));
+            throw new IllegalArgumentException("acquirer must name the issuer of the API key, one of %s, got %s"
+                    .formatted(acquirers, acquirer == null ? "none" : acquirer));
         }
         return acquirer == null ? acquirers.getFirst() : acquirer;
     }
