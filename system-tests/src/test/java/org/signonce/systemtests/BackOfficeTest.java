@@ -1,4 +1,5 @@
 package org.signonce.systemtests;
+import org.signonce.protocol.crypto.Hash;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
@@ -291,6 +292,44 @@ class BackOfficeTest {
         assertThat(runCommand("committees").requireSuccess().stdout())
                 .containsPattern("0 +open +3 +3 +3 +0 +3000000")
                 .containsPattern("operator-2 +false +1000000 +0 +0");
+    }
+
+    @Test
+    void refundIdPaysOnceThroughTheSdkAndHttp() throws Exception {
+        Terminal terminal = CLUSTER.openTerminal(merchant.key.getPublicKey());
+        Payment payment = merchant.signPayment(CLUSTER.createFundedWallet(1_000), 1_000);
+        String path = merchant.acceptPayment(payment);
+        CLUSTER.getLedger().awaitConfirmed(payment.spend(), ClusterExtension.TIMEOUT);
+        CLUSTER.issueFunds(merchant.key.getPublicKey(), 1_000);
+        long storedNonce = RefundIds.hashText(CLUSTER.getNetwork().parameters().networkId(), "7");
+
+        for (long nonce : List.of(1042L, storedNonce)) {
+            assertThat(terminal.refund(new RefundRequest(merchant.credential, payment.spend(), nonce, 100)).refusal()).isNull();
+        }
+        for (String refundId : List.of("1042", "7", "-8", "01042")) {
+            merchant.call(path + "/refunds", Map.of("refund_id", refundId, "amount", 100)).requireSuccess();
+        }
+        for (long nonce : List.of(7L, -8L)) {
+            assertThat(terminal.refund(new RefundRequest(merchant.credential, payment.spend(), nonce, 100)).refundedAmount()).isEqualTo(400);
+        }
+    }
+
+    @Test
+    void walletSyncDeliversTheReversalOfAFailedWalletPay() throws Exception {
+        Path wallet = CLUSTER.createDirectory("wallet");
+        PublicKey account = merchant.key.getPublicKey();
+        Path invalidKeyFile = wallet.resolve("invalid.key");
+        Path validKeyFile = wallet.resolve("valid.key");
+        CLUSTER.runCommand("wallet", "create", "-w", wallet).requireSuccess();
+        CommandResult.runCommand("wallet", "fund", "-w", wallet, "--issue", "--amount=100").requireSuccess();
+        AtomicFiles.writePrivate(invalidKeyFile, new GatewayCredential(account, 1, Hash.ZERO).toApiKey());
+        CLUSTER.runCommand("merchant", "api-key", "--merchant", account, "--terminal=1", "--write", validKeyFile).requireSuccess();
+        assertThat(CommandResult.runCommand("wallet", "pay", "-w", wallet, "--amount=5", "--timeout-ms=1000", "--api-key-file", invalidKeyFile).stderr())
+                .contains("not reversed yet");
+
+        CommandResult.runCommand("wallet", "sync", "-w", wallet, "--api-key-file", validKeyFile).requireSuccess();
+
+        waitUntil("the feed has the reversal", () -> merchant.get("/v1/events").findValuesAsText("type").contains("reversed"));
     }
 
     private void assertHiddenFromOthers(Payment payment) throws Exception {

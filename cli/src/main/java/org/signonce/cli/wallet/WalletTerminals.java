@@ -32,13 +32,13 @@ record WalletTerminals(NetworkDirectory network, Path walletDirectory) {
     /** An API key and the organization that issued it. */
     record Access(String apiKey, String acquirer) {}
 
-    Terminal openTerminal(Access access) throws IOException {
+    Terminal openTerminal(Access access) {
         GatewayCredential credential = GatewayCredential.parseApiKey(access.apiKey());
         Terminal terminal =
                 Terminal.open(network, getDirectory(credential), credential, createConfig(access.acquirer()));
         try {
             AtomicFiles.writePrivate(getDirectory(credential).resolve(ACCESS_FILE_NAME), Json.format(access));
-        } catch (IOException | RuntimeException exception) {
+        } catch (RuntimeException exception) {
             terminal.close();
             throw exception;
         }
