@@ -539,7 +539,7 @@ components:
             code:
               type: string
               enum: [malformed_request, invalid_parameter, unauthenticated, merchant_key_required, payment_not_found,
-                     route_not_found, body_too_large, batch_not_confirmed, timed_out, pending, internal_error,
+                     route_not_found, body_too_large, batch_too_large, batch_not_confirmed, timed_out, pending, internal_error,
                      invalid_signature, invalid_lock_proof, lock_mismatch, range_out_of_bounds, unknown_committee,
                      insufficient_votes, conflict, lock_expired, unknown_lock, wrong_payee, wrong_amount,
                      wrong_payment_id, reversed, wrong_shard, proof_required, no_time_bound, quorum_unavailable,

@@ -1,5 +1,4 @@
 package org.signonce.systemtests;
-import org.signonce.protocol.crypto.Hash;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
@@ -37,6 +36,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.RefundIds;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
@@ -304,13 +304,18 @@ class BackOfficeTest {
         long storedNonce = RefundIds.hashText(CLUSTER.getNetwork().parameters().networkId(), "7");
 
         for (long nonce : List.of(1042L, storedNonce)) {
-            assertThat(terminal.refund(new RefundRequest(merchant.credential, payment.spend(), nonce, 100)).refusal()).isNull();
+            assertThat(terminal.refund(new RefundRequest(merchant.credential, payment.spend(), nonce, 100))
+                            .refusal())
+                    .isNull();
         }
         for (String refundId : List.of("1042", "7", "-8", "01042")) {
-            merchant.call(path + "/refunds", Map.of("refund_id", refundId, "amount", 100)).requireSuccess();
+            merchant.call(path + "/refunds", Map.of("refund_id", refundId, "amount", 100))
+                    .requireSuccess();
         }
         for (long nonce : List.of(7L, -8L)) {
-            assertThat(terminal.refund(new RefundRequest(merchant.credential, payment.spend(), nonce, 100)).refundedAmount()).isEqualTo(400);
+            assertThat(terminal.refund(new RefundRequest(merchant.credential, payment.spend(), nonce, 100))
+                            .refundedAmount())
+                    .isEqualTo(400);
         }
     }
 
@@ -321,15 +326,29 @@ class BackOfficeTest {
         Path invalidKeyFile = wallet.resolve("invalid.key");
         Path validKeyFile = wallet.resolve("valid.key");
         CLUSTER.runCommand("wallet", "create", "-w", wallet).requireSuccess();
-        CommandResult.runCommand("wallet", "fund", "-w", wallet, "--issue", "--amount=100").requireSuccess();
+        CommandResult.runCommand("wallet", "fund", "-w", wallet, "--issue", "--amount=100")
+                .requireSuccess();
         AtomicFiles.writePrivate(invalidKeyFile, new GatewayCredential(account, 1, Hash.ZERO).toApiKey());
-        CLUSTER.runCommand("merchant", "api-key", "--merchant", account, "--terminal=1", "--write", validKeyFile).requireSuccess();
-        assertThat(CommandResult.runCommand("wallet", "pay", "-w", wallet, "--amount=5", "--timeout-ms=1000", "--api-key-file", invalidKeyFile).stderr())
+        CLUSTER.runCommand("merchant", "api-key", "--merchant", account, "--terminal=1", "--write", validKeyFile)
+                .requireSuccess();
+        assertThat(CommandResult.runCommand(
+                                "wallet",
+                                "pay",
+                                "-w",
+                                wallet,
+                                "--amount=5",
+                                "--timeout-ms=1000",
+                                "--api-key-file",
+                                invalidKeyFile)
+                        .stderr())
                 .contains("not reversed yet");
 
-        CommandResult.runCommand("wallet", "sync", "-w", wallet, "--api-key-file", validKeyFile).requireSuccess();
+        CommandResult.runCommand("wallet", "sync", "-w", wallet, "--api-key-file", validKeyFile)
+                .requireSuccess();
 
-        waitUntil("the feed has the reversal", () -> merchant.get("/v1/events").findValuesAsText("type").contains("reversed"));
+        waitUntil(
+                "the feed has the reversal",
+                () -> merchant.get("/v1/events").findValuesAsText("type").contains("reversed"));
     }
 
     private void assertHiddenFromOthers(Payment payment) throws Exception {

@@ -1,6 +1,7 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +51,12 @@ class TerminalCopyTest {
 
         assertThat(shop.terminal.getPendingReversalCount()).isZero();
         assertThat(shop.getMerchantBalance()).isEqualTo(expectedBalance);
+        if (!hasLaterPayment) {
+            long balance = shop.getMerchantBalance();
+            expectFailure(
+                    "a copy that was taken during a process's last tap reverses that tap",
+                    () -> assertThat(balance).isEqualTo(100));
+        }
     }
 
     @ParameterizedTest
