@@ -1,7 +1,8 @@
 # Accepted payments of gateways that are cut off from the ledger
 
 **Found by** an independent tester (a model). Two of three gateways lost their route to the ledger for longer than the accept margin.
-They kept accepting, the owner reclaimed the lock, and the merchant got 0 of 2,000. The same loss was known for a whole group.
+They kept accepting, the owner reclaimed the lock, and the merchant got 0 of 2,000. The same loss was known for a whole group. Another tester caused it by
+cutting each gateway off from one partition: entries of that partition then filled the window in which a peer takes over.
 
 **Cause.** Only the two holders of a certificate submitted it, and only directly.
 

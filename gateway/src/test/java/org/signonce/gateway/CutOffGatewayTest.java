@@ -7,12 +7,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.ledger.RelayMethods;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.Message;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
-/** An accepted payment reaches the ledger within the accept margin while any node that its gateway reaches does. */
+/** The work of a gateway that is cut off is done in time while any node that it reaches can do it. */
 class CutOffGatewayTest {
     private final GatewayFixture fixture = new GatewayFixture(171);
     private final GatewayFixture.Payer payer = fixture.createPayer();
@@ -22,6 +26,29 @@ class CutOffGatewayTest {
         blockLedgerLinks(2);
 
         assertPaymentsSettle(1);
+    }
+
+    @Test
+    void gatewaysThatEachLackAnotherPartitionRelayForOneAnother() {
+        GatewayFixture.Payer[] payers = new GatewayFixture.Payer[2];
+        while (payers[0] == null || payers[1] == null) {
+            GatewayFixture.Payer candidate = fixture.createPayer();
+            payers[fixture.ledger.getRouting().getLockPartition(0, candidate.key.getPublicKey())] = candidate;
+        }
+        for (int index = 0; index < 3; index++) {
+            fixture.simulation
+                    .getNetwork()
+                    .blockLink(
+                            fixture.getGateway(index),
+                            fixture.ledgerMachines.get(Math.min(index, 1)).getEndpoint());
+        }
+
+        for (int count = 0; count < 400; count++) {
+            assertThat(fixture.submitPayment(payers[count % 2].signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        }
+        fixture.runBatches(8);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(400 * PRICE);
     }
 
     @Test
@@ -60,6 +87,25 @@ class CutOffGatewayTest {
 
         assertThat(relayed).isEmpty();
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(10 * PRICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void peerCompletesTheReversalsOfGatewaysThatReachNoGuarantor(int cutOffCount) {
+        for (int index = 0; index < cutOffCount; index++) {
+            Endpoint gateway = fixture.getGateway(index);
+            fixture.guarantors.forEach(
+                    guarantor -> fixture.simulation.getNetwork().blockLink(gateway, guarantor.endpoint));
+        }
+
+        for (int count = 0; count < 100; count++) {
+            assertThat(fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payer.signPayment()))
+                            .isReversed())
+                    .isTrue();
+        }
+        fixture.runBatches(7);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(100 * PRICE);
     }
 
     private void blockLedgerLinks(int gatewayCount) {

@@ -85,6 +85,10 @@ class FlowControlTest {
         fleet.runLoad(0, 1);
 
         assertThat(overload.getGoodputPerSecond()).isLessThan(0.1 * Bottleneck.GATEWAYS.capacityPerSecond);
+        expectFailure(
+                "terminals that ignore the advice keep a gateway overloaded",
+                () -> assertThat(overload.getGoodputPerSecond())
+                        .isGreaterThan(0.5 * Bottleneck.GATEWAYS.capacityPerSecond));
     }
 
     @Test

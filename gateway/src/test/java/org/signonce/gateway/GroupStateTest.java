@@ -12,16 +12,23 @@ import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
+import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
+import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
@@ -180,6 +187,28 @@ class GroupStateTest {
         assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
+    @Test
+    void convictionForAFalseStatementDoesNotSeparateAGatewayFromOlderPeers() {
+        Spend spend = payer.signPayment().spend();
+        Input range = spend.inputs().getFirst();
+        SigningKey operator = fixture.keys.operatorKeys.getFirst();
+        Statement statement = Statement.sign(
+                fixture.keys.networkId,
+                range,
+                List.of(new Statement.Entry(range.offset(), range.end(), Statement.RELEASED)),
+                operator);
+        fixture.watchtowers
+                .getFirst()
+                .evidence
+                .add(new Evidence.DeniedVote(
+                        spend, Vote.sign(fixture.keys.networkId, spend.id(), operator), statement));
+        fixture.runBatches(2);
+        assertThat(fixture.gateways[0].getStatus())
+                .containsEntry("convicted_operators", List.of(operator.getPublicKey()));
+
+        existingDiskTakesPaymentsBesidePeersThatLackTheNewerMethods();
+    }
+
     /** A gateway of 0.2.0 takes {@code UNKNOWN_METHOD} as a complete copy, and would report an empty disk as rebuilt. */
     @ParameterizedTest
     @ValueSource(ints = {414, 415})
@@ -210,6 +239,13 @@ class GroupStateTest {
         network.register(
                 new Method<>(416, "gateway.exchange_group_state", Access.SAME_ORGANIZATION, unread, unread),
                 (_, state, responder) -> {
+                    // The registry follows the version, the member index and a flag.
+                    Registry registry =
+                            Registry.readFrom(new ByteReader(fixture.keys.networkId, state, 3, state.length - 3));
+                    if (!registry.equals(registry.toNarrowFormat())) {
+                        responder.fail(ErrorCode.MALFORMED, "the registry is not in the narrow format");
+                        return;
+                    }
                     // The member index follows the version.
                     state[1] = (byte) fixture.gatewayMachines.indexOf(machine);
                     responder.respond(state);

@@ -2,6 +2,7 @@ package org.signonce.gateway;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -62,6 +63,7 @@ final class ScriptedGuarantor {
 
     int requestedCount;
     int statementRequestCount;
+    final Set<Hash> closedLockIds = new HashSet<>();
 
     /** False for a guarantor of a release that cannot mark reversals. */
     boolean canMark = true;
@@ -109,6 +111,7 @@ final class ScriptedGuarantor {
         List<Spend> recorded =
                 spendsByLock.computeIfAbsent(spend.inputs().getFirst().lockId(), _ -> new ArrayList<>());
         return recorded.stream().noneMatch(spend::conflictsWith)
+                && spend.inputs().stream().map(Input::lockId).noneMatch(closedLockIds::contains)
                 && statements.stream().noneMatch(statement -> statement.deniesSpend(spend))
                 && recorded.add(spend);
     }
@@ -160,20 +163,29 @@ final class ScriptedGuarantor {
 
     private StatementAnswer answerRequest(ReleaseRequest request) {
         return behavior == Behavior.FALSE_REFUSALS
+                        || request.listRanges().stream().anyMatch(range -> closedLockIds.contains(range.lockId()))
                 ? new StatementAnswer.Refused(RefusalCode.CONFLICT)
                 : new StatementAnswer.Stated(
                         request.listRanges().stream().map(this::signStatement).toList());
     }
 
-    /** Lists the first recorded spend that overlaps {@code range}, or else the whole range as released. */
+    /** Lists the first recorded spends that overlap {@code range}, or else the whole range as released. */
     private Statement signStatement(Input range) {
-        Statement.Entry entry = spendsByLock.getOrDefault(range.lockId(), List.of()).stream()
+        List<Statement.Entry> entries = spendsByLock.getOrDefault(range.lockId(), List.of()).stream()
                 .flatMap(spend -> spend.inputs().stream()
                         .filter(range::overlaps)
                         .map(input -> new Statement.Entry(input.offset(), input.end(), spend.id())))
-                .findFirst()
-                .orElse(new Statement.Entry(range.offset(), range.end(), Statement.RELEASED));
-        Statement statement = Statement.sign(networkId, range, List.of(entry), selectSigner());
+                .distinct()
+                .sorted(Comparator.comparingLong(Statement.Entry::start))
+                .limit(Statement.MAX_ENTRIES)
+                .toList();
+        Statement statement = Statement.sign(
+                networkId,
+                range,
+                entries.isEmpty()
+                        ? List.of(new Statement.Entry(range.offset(), range.end(), Statement.RELEASED))
+                        : entries,
+                selectSigner());
         statements.add(statement);
         return statement;
     }

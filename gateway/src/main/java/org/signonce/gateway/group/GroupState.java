@@ -62,4 +62,8 @@ record GroupState(
         writer.writeByte(VERSION).writeVarint(memberIndex).writeBoolean(isSynchronized);
         writer.write(registry).writeVarint(minQuorumOverlap).writeList(merchants);
     }
+
+    GroupState toNarrowFormat() {
+        return new GroupState(memberIndex, isSynchronized, registry.toNarrowFormat(), minQuorumOverlap, merchants);
+    }
 }

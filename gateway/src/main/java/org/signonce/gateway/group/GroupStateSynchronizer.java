@@ -5,15 +5,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CommitteeRegistry;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Network;
 
 /**
  * Stores the convictions, committees and merchants that this gateway knows, and exchanges them with its peers at
@@ -34,7 +37,12 @@ import org.signonce.runtime.rpc.Endpoint;
  */
 public final class GroupStateSynchronizer {
     private static final Method<GroupState, GroupState> EXCHANGE = new Method<>(
+            444, "gateway.exchange_group_state_v2", Access.SAME_ORGANIZATION, GroupState.CODEC, GroupState.CODEC);
+
+    /** Carries only {@link Registry#toNarrowFormat}, which is its released encoding. */
+    private static final Method<GroupState, GroupState> NARROW_EXCHANGE = new Method<>(
             416, "gateway.exchange_group_state", Access.SAME_ORGANIZATION, GroupState.CODEC, GroupState.CODEC);
+
     private static final String SNAPSHOT_NAME = "group-state";
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -109,6 +117,10 @@ public final class GroupStateSynchronizer {
         environment.getNetwork().register(EXCHANGE, (_, state, responder) -> {
             mergePeerState(state);
             responder.respond(getState());
+        });
+        environment.getNetwork().register(NARROW_EXCHANGE, (_, state, responder) -> {
+            mergePeerState(state);
+            responder.respond(getState().toNarrowFormat());
         });
         publishState();
     }
@@ -218,7 +230,7 @@ public final class GroupStateSynchronizer {
         }
         peer.isBusy = true;
         long sentVersion = version;
-        environment.getNetwork().call(peer.endpoint, EXCHANGE, getState(), CALL_TIMEOUT, result -> {
+        exchangeState(peer.endpoint, result -> {
             Duration delay = MIN_INTERVAL;
             if (result instanceof CallResult.Success<GroupState>(GroupState state)) {
                 peer.deliveredVersion = sentVersion;
@@ -231,6 +243,18 @@ public final class GroupStateSynchronizer {
                 peer.isBusy = false;
                 sendState(peer);
             });
+        });
+    }
+
+    private void exchangeState(Endpoint peer, Consumer<CallResult<GroupState>> callback) {
+        Network network = environment.getNetwork();
+        network.call(peer, EXCHANGE, getState(), CALL_TIMEOUT, result -> {
+            if (result instanceof CallResult.Failure<GroupState> failure
+                    && failure.code() == ErrorCode.UNKNOWN_METHOD) {
+                network.call(peer, NARROW_EXCHANGE, getState().toNarrowFormat(), CALL_TIMEOUT, callback);
+            } else {
+                callback.accept(result);
+            }
         });
     }
 }

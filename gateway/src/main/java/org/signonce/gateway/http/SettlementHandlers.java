@@ -29,6 +29,7 @@ import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
 /** Looks up, reverses and refunds single payments. */
@@ -63,7 +64,8 @@ final class SettlementHandlers {
 
     Consumer<Exchange> prepareLookup(ApiRequest request) {
         return lookupLimiter.limitAction(
-                request.credential().merchant(), resolvePayment(request, (exchange, spend, events) -> {
+                request.credential().merchant(),
+                resolvePayment(request, ApiError.PAYMENT_NOT_FOUND, (exchange, spend, events) -> {
                     if (settlements.isVisible(request.credential(), spend)) {
                         notes.ledger()
                                 .getSpendDetails(
@@ -92,7 +94,7 @@ final class SettlementHandlers {
     }
 
     /** An {@code id} holds its spend, and has no events because it needs no index. The ledger resolves the other two IDs. */
-    private Consumer<Exchange> resolvePayment(ApiRequest request, PaymentAction action) {
+    private Consumer<Exchange> resolvePayment(ApiRequest request, ApiError notFoundError, PaymentAction action) {
         if (request.pathId().startsWith(SpendText.PREFIX)) {
             Spend spend = PaymentView.parseId(networkId, request.pathId());
             return exchange -> action.run(exchange, spend, List.of());
@@ -108,7 +110,8 @@ final class SettlementHandlers {
                 case CallResult.Success<PaymentHistory>(PaymentHistory found) ->
                     action.run(exchange, found.getSpend(), found.events());
                 case CallResult.Failure<PaymentHistory> failure ->
-                    exchange.sendError(ApiError.ofLookupFailure(failure));
+                    exchange.sendError(
+                            failure.code() == ErrorCode.NOT_FOUND ? notFoundError : ApiError.ofLookupFailure(failure));
             }
         });
     }
@@ -175,8 +178,10 @@ final class SettlementHandlers {
         Parameters fields = request.parseBody(List.of("refund_id", "amount"));
         String refundId = fields.getText("refund_id");
         long amount = fields.getAmount();
+        // The certificate of an accepted payment may still be in an outbox.
         return resolvePayment(
                 request,
+                ApiError.ofRefusal(RefusalCode.NOT_SETTLED),
                 (exchange, spend, _) -> resolveNonce(exchange, request, spend, refundId, nonce -> {
                     var refund = new RefundRequest(request.credential(), spend, nonce, amount);
                     notes.storeNote(

@@ -210,6 +210,19 @@ public final class Outbox {
         store.awaitDurable(onWritten);
     }
 
+    /**
+     * Replaces {@code entry} with a new record, so that work which cannot finish neither retains the later log nor counts as a
+     * backlog. The processor gets the new entry, and if that has no second copy, the old one again instead.
+     */
+    public void renewEntry(OutboxEntry entry, long timeBoundMillis, byte[] payload) {
+        OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, entry.getRoute(), timeBoundMillis, payload);
+        OutboxEntry renewed = store.appendOwn(record, false);
+        store.awaitDurable(replicator.replicate(record, PaymentIdClaims.NONE, result -> {
+            store.release(result.isDurable() ? entry : renewed);
+            getProcessor().processEntry(result.isDurable() ? renewed : entry);
+        }));
+    }
+
     /** Passes the payload of an unreleased entry to {@code callback}, possibly inside this call. */
     public void readPayload(OutboxEntry entry, Consumer<byte[]> callback) {
         store.readPayload(entry, callback);
@@ -309,6 +322,13 @@ public final class Outbox {
 
     private void handleHeartbeat(Heartbeat heartbeat, Responder<Empty> responder) {
         replica.handleHeartbeat(heartbeat);
+        // Both holders of a completion may be cut off from the guarantors. Certificates have relays instead.
+        if (kind == OutboxKind.COMPLETIONS
+                && heartbeat.isStalled()
+                && !getProcessor().isStalled()
+                && rebuilder != null) {
+            rebuilder.copyNewRecords();
+        }
         if (isCopyingPaymentIds()) {
             responder.fail(ErrorCode.UNAVAILABLE, COPYING_MESSAGE);
         } else if (capacity.hasCapacity()) {

@@ -43,7 +43,7 @@ public final class OutboxEntry {
     }
 
     /** Returns the monotonic time at which this process stored or recovered the entry. */
-    long getStoredAtMillis() {
+    public long getStoredAtMillis() {
         return storedAtMillis;
     }
 }

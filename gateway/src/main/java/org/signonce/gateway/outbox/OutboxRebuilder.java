@@ -28,6 +28,10 @@ final class OutboxRebuilder {
     private final Method<OutboxCopyRequest, OutboxCopyPage> copyMethod;
     private final String markerName;
     private final Map<Endpoint, PeerState> statesByPeer = new LinkedHashMap<>();
+
+    /** Where the copy from each peer has ended. A peer has no entry while a copy runs. */
+    private final Map<Endpoint, OutboxCopyPage> lastPagesByPeer = new LinkedHashMap<>();
+
     private boolean isDiskNew;
     private boolean isGroupNew;
 
@@ -75,6 +79,19 @@ final class OutboxRebuilder {
                 && (!isDiskNew || isGroupNew || !statesByPeer.containsValue(PeerState.FAILING));
     }
 
+    /** Copies the unfinished records that the peers have logged since the last copy. */
+    void copyNewRecords() {
+        RecordIdSet noIds = new RecordIdSet(0);
+        lastPagesByPeer.forEach((peer, page) ->
+                requestPage(peer, new OutboxCopyRequest(page.incarnation(), page.nextPosition(), noIds)));
+        lastPagesByPeer.clear();
+    }
+
+    /** Only the first copy from a peer affects its state. */
+    private void updateState(Endpoint peer, PeerState state) {
+        statesByPeer.merge(peer, state, (previous, next) -> previous == PeerState.COPIED ? previous : next);
+    }
+
     private static String getMarkerName(OutboxKind kind) {
         return kind.getLogName() + "-new-disk";
     }
@@ -85,7 +102,7 @@ final class OutboxRebuilder {
                     && (page.records().isEmpty() || capacity.hasCapacity())) {
                 storePage(peer, page, request.heldIds());
             } else {
-                statesByPeer.put(peer, PeerState.FAILING);
+                updateState(peer, PeerState.FAILING);
                 environment.schedule(RETRY_DELAY, () -> requestPage(peer, request));
             }
         });
@@ -100,9 +117,10 @@ final class OutboxRebuilder {
             }
         }
         if (page.isLast()) {
+            lastPagesByPeer.put(peer, page);
             store.awaitDurable(() -> finishPeer(peer));
         } else {
-            statesByPeer.put(peer, PeerState.COPYING);
+            updateState(peer, PeerState.COPYING);
             store.awaitDurable(
                     () -> requestPage(peer, new OutboxCopyRequest(page.incarnation(), page.nextPosition(), heldIds)));
         }

@@ -103,7 +103,7 @@ final class OutboxReplica {
     }
 
     private void takeOverOldestEntries(Creator creator) {
-        creator.probingEntries.removeIf(entry -> entry.isReleased);
+        creator.probingEntries.removeIf(entry -> entry.isReleased || creator.heartbeat.isFinished(entry.id.sequence()));
         int maxCount = store.hasSpilledRecords() ? MAX_PROBING_ENTRIES_WHILE_SPILLING : MAX_PROBING_ENTRIES;
         while (creator.probingEntries.size() < maxCount && !creator.entriesBySequence.isEmpty()) {
             OutboxEntry entry = creator.entriesBySequence.pollFirstEntry().getValue();

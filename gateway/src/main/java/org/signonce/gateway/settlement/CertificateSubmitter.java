@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.outbox.Outbox;
@@ -30,10 +31,14 @@ public final class CertificateSubmitter implements Outbox.Processor {
     private static final Logger LOGGER = LoggerFactory.getLogger(CertificateSubmitter.class);
     private static final Duration RESUBMISSION_DELAY = Duration.ofSeconds(1);
 
+    /** An entry of this age, on which the ledger answers without a final decision, moves to the end of the outbox. */
+    private static final long RENEWAL_AGE_MILLIS = 10_000;
+
     private final Environment environment;
     private final NetworkId networkId;
     private final RecentSpends recentSpends;
     private final Outbox outbox;
+    private final LedgerTimeBound timeBound;
     private final List<PartitionSubmitter> submitters = new ArrayList<>();
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
 
@@ -50,6 +55,7 @@ public final class CertificateSubmitter implements Outbox.Processor {
         this.recentSpends = recentSpends;
         this.environment = environment;
         this.outbox = outbox;
+        this.timeBound = receiver.getTimeBound();
         // An alert on the increase of a counter misses the first claim unless the series starts at zero.
         decisionCounters.put(Outcome.CLAIMED, createDecisionCounter(Outcome.CLAIMED));
         for (int partition = 0; partition < directory.ledgerPartitions().size(); partition++) {
@@ -112,7 +118,15 @@ public final class CertificateSubmitter implements Outbox.Processor {
                             "outcome",
                             provisional.get().getExternalName())
                     .increment();
-            environment.schedule(RESUBMISSION_DELAY, () -> processEntry(entry));
+            environment.schedule(RESUBMISSION_DELAY, () -> resubmitEntry(entry, bundle));
+        }
+    }
+
+    private void resubmitEntry(OutboxEntry entry, byte[] bundle) {
+        if (environment.getMonotonicMillis() - entry.getStoredAtMillis() >= RENEWAL_AGE_MILLIS && outbox.isWritable()) {
+            outbox.renewEntry(entry, timeBound.getBoundMillis().orElse(0), bundle);
+        } else {
+            processEntry(entry);
         }
     }
 

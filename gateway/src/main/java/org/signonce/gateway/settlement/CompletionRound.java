@@ -180,7 +180,10 @@ final class CompletionRound {
         boolean isRetryable = refused.code().isRetryable();
         boolean isContested = request.needsCertificate
                 && refused.finalRefusalCount() > 0
-                && (isRetryable || refused.code() == RefusalCode.CONFLICT);
+                && (isRetryable
+                        || refused.code() == RefusalCode.CONFLICT
+                        || (refused.code() == RefusalCode.LOCK_EXPIRED
+                                && request.payment.locks().size() > 1));
         if (isContested && reversal.obstacle != null && reversal.obstacle.kind() != Obstacle.Kind.CONTESTED) {
             // Uncontested reversals may be queued behind this one, so its result does not wait for the release.
             request.releaseCoins(_ -> {});

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
@@ -15,6 +15,7 @@ import org.signonce.client.receiver.Receiver;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SpendValidator;
@@ -52,8 +53,8 @@ final class ReleaseRound {
             LedgerClient ledger,
             WatchtowerClient watchtowers) {}
 
-    /** {@code callback} runs exactly once. */
-    record Item(ReleaseRequest request, Consumer<ReleaseOutcome> callback) {}
+    /** {@code callback} runs exactly once, with the outcome and the parts of the request that the statements do not cover. */
+    record Item(ReleaseRequest request, BiConsumer<ReleaseOutcome, List<ReleaseRequest>> callback) {}
 
     /** The state of one valid request. */
     private static final class Task {
@@ -86,7 +87,41 @@ final class ReleaseRound {
 
         void finish(ReleaseOutcome outcome) {
             isFinished = true;
-            item.callback.accept(outcome);
+            boolean mayHaveSuffixes = outcome == ReleaseOutcome.HELD || outcome == ReleaseOutcome.LOCK_CLOSED;
+            item.callback.accept(outcome, mayHaveSuffixes ? listSuffixes() : List.of());
+        }
+
+        /** One closed lock makes an operator refuse all ranges, and a statement ends after its last entry. */
+        private List<ReleaseRequest> listSuffixes() {
+            List<Input> ranges = item.request.listRanges();
+            List<ReleaseRequest> suffixes = new ArrayList<>();
+            for (int index = 0; index < ranges.size(); index++) {
+                Input range = ranges.get(index);
+                long offset =
+                        finalRefusalCount > 0 && ranges.size() > 1 ? range.offset() : findUncoveredOffset(index, range);
+                if (offset < range.end()) {
+                    suffixes.add(
+                            item.request instanceof ReleaseRequest.RangeSuffix suffix
+                                    ? new ReleaseRequest.RangeSuffix(suffix.whole(), suffix.rangeIndex(), offset)
+                                    : new ReleaseRequest.RangeSuffix(item.request, index, offset));
+                }
+            }
+            return suffixes;
+        }
+
+        /** Returns where fewer than k statements continue or, if k reach the end of {@code range}, where the shortest ends. */
+        private long findUncoveredOffset(int rangeIndex, Input range) {
+            long[] ends = answers.stream()
+                    .map(answer -> answer.statements().get(rangeIndex).entries())
+                    .filter(entries -> !entries.isEmpty())
+                    .mapToLong(entries -> entries.getLast().end())
+                    .sorted()
+                    .toArray();
+            if (ends.length < committee.threshold()) {
+                return range.end();
+            }
+            long quorumEnd = ends[ends.length - committee.threshold()];
+            return quorumEnd < range.end() ? quorumEnd : ends[0];
         }
     }
 
@@ -105,7 +140,7 @@ final class ReleaseRound {
                 itemsByValidity -> {
                     itemsByValidity
                             .getOrDefault(false, List.of())
-                            .forEach(item -> item.callback.accept(ReleaseOutcome.INVALID));
+                            .forEach(item -> item.callback.accept(ReleaseOutcome.INVALID, List.of()));
                     startTasks(itemsByValidity.getOrDefault(true, List.of()));
                 });
     }
@@ -115,7 +150,7 @@ final class ReleaseRound {
         for (Item item : items) {
             Committee committee = context.receiver.getRegistry().findCommittee(item.request.getCommitteeId());
             if (committee == null) {
-                item.callback.accept(ReleaseOutcome.UNAVAILABLE);
+                item.callback.accept(ReleaseOutcome.UNAVAILABLE, List.of());
                 continue;
             }
             tasks.add(new Task(item, committee));

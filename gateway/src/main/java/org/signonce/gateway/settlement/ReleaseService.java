@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
@@ -35,11 +36,18 @@ public final class ReleaseService {
     /** By then a wallet has little time left for the answer, and a completion returns to its own queue. */
     private static final long MAX_WAIT_MILLIS = 2_000;
 
+    /** This many statements list all exact records of a lock and the gaps between them. */
+    private static final int MAX_STATEMENTS_PER_RANGE = 64;
+
     private final Environment environment;
     private final AdmissionControl admission;
     private final ReleaseRound.Context roundContext;
     private final RequestQueue completions = new RequestQueue();
     private final RequestQueue orders = new RequestQueue();
+
+    // An operator that is not upgraded refuses a whole call that holds a suffix, so suffixes have their own rounds.
+    private final RequestQueue completionSuffixes = new RequestQueue();
+    private final RequestQueue orderSuffixes = new RequestQueue();
 
     private record QueuedItem(ReleaseRound.Item item, long deadlineMillis) {}
 
@@ -64,17 +72,52 @@ public final class ReleaseService {
         }
         Map<Integer, ReleaseOutcome> outcomesByIndex = new TreeMap<>();
         IntStream.range(0, requests.size())
-                .forEach(index -> orders.addRequest(connectionId, requests.get(index), outcome -> {
-                    outcomesByIndex.put(index, outcome);
-                    if (outcomesByIndex.size() == requests.size()) {
-                        callback.accept(List.copyOf(outcomesByIndex.values()));
-                    }
-                }));
+                .forEach(index -> releaseRanges(
+                        orders, orderSuffixes, MAX_STATEMENTS_PER_RANGE, connectionId, requests.get(index), outcome -> {
+                            outcomesByIndex.put(index, outcome);
+                            if (outcomesByIndex.size() == requests.size()) {
+                                callback.accept(List.copyOf(outcomesByIndex.values()));
+                            }
+                        }));
     }
 
     /** Passes the outcome to {@code callback}, possibly inside the call. */
     void releasePayment(ReleaseRequest.ReversedPayment request, Consumer<ReleaseOutcome> callback) {
-        completions.addRequest(request.payment().spend().payee().key(), request, callback);
+        releaseRanges(
+                completions,
+                completionSuffixes,
+                MAX_STATEMENTS_PER_RANGE,
+                request.payment().spend().payee().key(),
+                request,
+                callback);
+    }
+
+    /** Runs {@code request}, and then its suffixes. The outcome is {@code UNAVAILABLE} if that of any suffix is. */
+    private static void releaseRanges(
+            RequestQueue queue,
+            RequestQueue suffixQueue,
+            int maxDepth,
+            Object client,
+            ReleaseRequest request,
+            Consumer<ReleaseOutcome> callback) {
+        queue.addRequest(client, request, (outcome, suffixes) -> {
+            if (suffixes.isEmpty() || maxDepth == 0) {
+                callback.accept(outcome);
+                return;
+            }
+            List<ReleaseOutcome> suffixOutcomes = new ArrayList<>();
+            for (ReleaseRequest suffix : suffixes) {
+                releaseRanges(suffixQueue, suffixQueue, maxDepth - 1, client, suffix, suffixOutcome -> {
+                    suffixOutcomes.add(suffixOutcome);
+                    if (suffixOutcomes.size() == suffixes.size()) {
+                        callback.accept(
+                                suffixOutcomes.contains(ReleaseOutcome.UNAVAILABLE)
+                                        ? ReleaseOutcome.UNAVAILABLE
+                                        : outcome);
+                    }
+                });
+            }
+        });
     }
 
     /** Clients take turns. A client is a connection, or the payee of a reversed payment. */
@@ -83,13 +126,14 @@ public final class ReleaseService {
         private final RoundRobinQueue<Object, QueuedItem> queue = new RoundRobinQueue<>();
         private boolean isScheduled;
 
-        void addRequest(Object client, ReleaseRequest request, Consumer<ReleaseOutcome> callback) {
-            Consumer<ReleaseOutcome> countingCallback = callback.andThen(ReleaseService.this::countOutcome);
+        void addRequest(
+                Object client, ReleaseRequest request, BiConsumer<ReleaseOutcome, List<ReleaseRequest>> callback) {
+            var countingCallback = callback.andThen((outcome, _) -> countOutcome(outcome));
             if (!openRequests.tryAcquire(client, MAX_OPEN_REQUESTS)) {
-                countingCallback.accept(ReleaseOutcome.UNAVAILABLE);
+                countingCallback.accept(ReleaseOutcome.UNAVAILABLE, List.of());
                 return;
             }
-            var item = new ReleaseRound.Item(request, countingCallback.andThen(_ -> openRequests.release(client)));
+            var item = new ReleaseRound.Item(request, countingCallback.andThen((_, _) -> openRequests.release(client)));
             queue.addItem(client, new QueuedItem(item, environment.getMonotonicMillis() + MAX_WAIT_MILLIS));
             if (!isScheduled) {
                 isScheduled = true;
@@ -103,7 +147,7 @@ public final class ReleaseService {
             while (remainingRangeCount > 0 && queue.getSize() > 0) {
                 QueuedItem queued = queue.removeNext();
                 if (queued.deadlineMillis < environment.getMonotonicMillis()) {
-                    queued.item.callback().accept(ReleaseOutcome.UNAVAILABLE);
+                    queued.item.callback().accept(ReleaseOutcome.UNAVAILABLE, List.of());
                 } else {
                     items.add(queued.item);
                     remainingRangeCount -= queued.item.request().listRanges().size();

@@ -34,6 +34,7 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.RoundRobinQueue;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
@@ -45,6 +46,9 @@ public final class SettlementService {
     /** Refunds and status queries that await the ledger. */
     private static final int MAX_OPEN_REQUESTS = 1024;
 
+    /** The ledger reads its log for each lookup and serves them in order, so the others wait here, where merchants take turns. */
+    private static final int MAX_RUNNING_LOOKUPS = 24;
+
     private final Environment environment;
     private final NetworkId networkId;
     private final Authorizer authorizer;
@@ -52,6 +56,10 @@ public final class SettlementService {
     private final LedgerClient ledger;
     private final ReversalService reversals;
     private final FairShareLimiter<PublicKey> openRequests = new FairShareLimiter<>();
+    private final RoundRobinQueue<PublicKey, Lookup> waitingLookups = new RoundRobinQueue<>();
+    private int runningLookupCount;
+
+    private record Lookup(PaymentQuery query, Consumer<CallResult<List<PaymentHistory>>> callback) {}
 
     /** {@code ledger} must make one attempt per call, because clients repeat their requests. */
     public SettlementService(
@@ -106,7 +114,7 @@ public final class SettlementService {
         } else if (!openRequests.tryAcquire(credential.merchant(), MAX_OPEN_REQUESTS)) {
             callback.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, RefusalCode.OVERLOADED.getDescription()));
         } else {
-            ledger.getMerchantQueries().findPayments(query, result -> {
+            waitingLookups.addItem(credential.merchant(), new Lookup(query, result -> {
                 openRequests.release(credential.merchant());
                 callback.accept(
                         switch (result) {
@@ -114,6 +122,26 @@ public final class SettlementService {
                                 selectPayment(credential, found);
                             case CallResult.Failure<List<PaymentHistory>> failure -> failure.cast();
                         });
+            }));
+            startLookups();
+        }
+    }
+
+    private void startLookups() {
+        while (runningLookupCount < MAX_RUNNING_LOOKUPS && waitingLookups.getSize() > 0) {
+            Lookup lookup = waitingLookups.removeNext();
+            runningLookupCount++;
+            ledger.getMerchantQueries().findPayments(lookup.query, result -> {
+                runningLookupCount--;
+                lookup.callback.accept(result);
+                // Otherwise the queue would wait through one timeout per window while a partition is silent.
+                if (result instanceof CallResult.Failure<List<PaymentHistory>> failure
+                        && failure.code() == ErrorCode.TIMEOUT) {
+                    for (int count = waitingLookups.getSize(); count > 0; count--) {
+                        waitingLookups.removeNext().callback.accept(result);
+                    }
+                }
+                startLookups();
             });
         }
     }

@@ -32,6 +32,9 @@ final class SpendCompleter implements Outbox.Processor {
     /** Reversals that arrive within this time share a round, whose fixed cost exceeds that of dozens of spends. */
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
 
+    /** Exceeds the time between two failed rounds of one reversal. */
+    private static final long STALL_MEMORY_MILLIS = 3_000;
+
     private final Environment environment;
     private final NetworkId networkId;
     private final CompletionRound.Context roundContext;
@@ -44,6 +47,7 @@ final class SpendCompleter implements Outbox.Processor {
     private final ArrayDeque<OutboxEntry> inheritedEntries = new ArrayDeque<>();
 
     private int inheritedCount;
+    private long stalledUntilMillis = Long.MIN_VALUE;
 
     SpendCompleter(
             NetworkId networkId,
@@ -67,10 +71,10 @@ final class SpendCompleter implements Outbox.Processor {
         }
     }
 
-    /** A peer would ask the same operators. */
+    /** A round that reached no quorum or no ledger may have failed because this gateway is cut off. */
     @Override
     public boolean isStalled() {
-        return false;
+        return environment.getMonotonicMillis() < stalledUntilMillis;
     }
 
     /** Returns whether there is capacity for work that anonymous callers ask for, which must not delay reversals. */
@@ -258,6 +262,9 @@ final class SpendCompleter implements Outbox.Processor {
             if (retryCause == null) {
                 finishReversal(reversal, reversal.isMarked());
             } else {
+                if (!reversal.isMarked() || retryCause.equals(Obstacle.LEDGER)) {
+                    stalledUntilMillis = environment.getMonotonicMillis() + STALL_MEMORY_MILLIS;
+                }
                 reversal.transitionToWaiting();
                 scheduleRounds();
             }

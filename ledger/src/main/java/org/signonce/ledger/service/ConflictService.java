@@ -47,7 +47,7 @@ public final class ConflictService {
         environment.getNetwork().register(LedgerMethods.FIND_CONFLICTS, (caller, spends, responder) -> {
             if (partition.admitUncommitted(responder)
                     && !scheduler.tryAdd(
-                            caller.connectionId(),
+                            caller,
                             onFinished ->
                                     loader.query(() -> new CallResult.Success<>(findConflicts(spends)), result -> {
                                         switch (result) {

@@ -19,6 +19,7 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Responder;
 
 /** Serves {@link LedgerMethods#WATCH_FUNDS}. A waiting query costs nothing until its owner receives something. */
@@ -61,7 +62,7 @@ final class FundsWatches {
                         ErrorCode.INVALID_ARGUMENT,
                         "partition=%d does not hold the locks of this owner".formatted(setup.partition()));
             } else if (partition.admit(responder)) {
-                new Watch(caller.connectionId(), query, responder).scheduleQuery();
+                new Watch(caller, query, responder).scheduleQuery();
             }
         });
     }
@@ -81,6 +82,7 @@ final class FundsWatches {
     }
 
     private final class Watch {
+        private final Caller caller;
         private final long connectionId;
         private final FundsQuery query;
         private final Responder<Funds> responder;
@@ -89,8 +91,9 @@ final class FundsWatches {
         private long unconfirmedHeight;
         private Cancellable timer = Cancellable.NONE;
 
-        Watch(long connectionId, FundsQuery query, Responder<Funds> responder) {
-            this.connectionId = connectionId;
+        Watch(Caller caller, FundsQuery query, Responder<Funds> responder) {
+            this.caller = caller;
+            this.connectionId = caller.connectionId();
             this.query = query;
             this.responder = responder;
             weight = 1 + query.knownLocks().size() / LOCKS_PER_WEIGHT;
@@ -98,7 +101,7 @@ final class FundsWatches {
         }
 
         void scheduleQuery() {
-            if (!scheduler.tryAdd(connectionId, this::runQuery)) {
+            if (!scheduler.tryAdd(caller, this::runQuery)) {
                 responder.fail(ErrorCode.OVERLOADED, "too many queries are outstanding");
             }
         }

@@ -1,22 +1,33 @@
 package org.signonce.ledger.service;
 
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Responder;
 
 /** Requests that wait until a counter reaches a threshold, or for {@link LedgerMethods#MAX_POLL_DURATION}. */
 final class LongPolls {
+    private static final int MAX_POLLS = 1 << 15;
+    private static final int MAX_POLLS_PER_CONNECTION = 256;
+
     private record Key(long threshold, long sequence) {}
 
-    private record Poll(Runnable onWake, Cancellable timeout) {}
+    private record Poll(long connectionId, Responder<?> responder, Runnable onWake, Cancellable timeout) {}
 
     private final Environment environment;
     private final LongSupplier counter;
     private final TreeMap<Key, Poll> polls =
             new TreeMap<>(Comparator.comparingLong(Key::threshold).thenComparingLong(Key::sequence));
+    private final Map<Long, TreeSet<Key>> keysByConnection = new HashMap<>();
     private long nextSequence;
 
     LongPolls(Environment environment, LongSupplier counter) {
@@ -24,14 +35,31 @@ final class LongPolls {
         this.counter = counter;
     }
 
-    /** Runs {@code onWake} once. The caller bounds the number of waiting polls. */
-    void await(long threshold, Runnable onWake) {
-        if (counter.getAsLong() >= threshold) {
+    /** Runs {@code onWake} once, or fails {@code responder}. Beyond a limit, the poll that would wait longest fails. */
+    void await(long connectionId, long threshold, Responder<?> responder, Runnable onWake) {
+        if (isReached(threshold)) {
             onWake.run();
             return;
         }
         Key key = new Key(threshold, nextSequence++);
-        polls.put(key, new Poll(onWake, environment.schedule(LedgerMethods.MAX_POLL_DURATION, () -> wake(key))));
+        polls.put(
+                key,
+                new Poll(
+                        connectionId,
+                        responder,
+                        onWake,
+                        environment.schedule(LedgerMethods.MAX_POLL_DURATION, () -> wake(key))));
+        TreeSet<Key> keys = keysByConnection.computeIfAbsent(connectionId, _ -> new TreeSet<>(polls.comparator()));
+        keys.add(key);
+        if (keys.size() > MAX_POLLS_PER_CONNECTION || polls.size() > MAX_POLLS) {
+            removePoll(keys.size() > MAX_POLLS_PER_CONNECTION ? keys.last() : polls.lastKey())
+                    .responder()
+                    .fail(ErrorCode.OVERLOADED, "too many long polls are waiting");
+        }
+    }
+
+    boolean isReached(long threshold) {
+        return counter.getAsLong() >= threshold;
     }
 
     void wakeSatisfied() {
@@ -41,10 +69,14 @@ final class LongPolls {
     }
 
     private void wake(Key key) {
-        Poll poll = polls.remove(key);
-        if (poll != null) {
-            poll.timeout().cancel();
-            poll.onWake().run();
-        }
+        removePoll(key).onWake().run();
+    }
+
+    private Poll removePoll(Key key) {
+        Poll poll = Objects.requireNonNull(polls.remove(key));
+        poll.timeout().cancel();
+        Objects.requireNonNull(keysByConnection.get(poll.connectionId())).remove(key);
+        keysByConnection.remove(poll.connectionId(), Set.of());
+        return poll;
     }
 }

@@ -4,14 +4,23 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Caller;
 
 /**
  * Keeps queries from crowding out settlement or one another. Connections take turns, each has a bounded number of
  * queries outstanding, and queries get at most half of the event loop's time.
  */
 final class QueryScheduler {
+    /** Applies to each organization, and to all callers without a certificate together. */
     private static final int MAX_QUERIES = 8192;
+
+    /** A node's connection carries the queries of all its clients. */
+    private static final int MAX_QUERIES_PER_NODE_CONNECTION = 4096;
+
     private static final int MAX_QUERIES_PER_CONNECTION = 256;
     private static final long SLICE_NANOS = 2_000_000;
 
@@ -22,10 +31,10 @@ final class QueryScheduler {
     }
 
     private final Environment environment;
-    private final Long2ObjectLinkedOpenHashMap<ArrayDeque<Query>> waitingByConnection =
+    private final Long2ObjectLinkedOpenHashMap<ArrayDeque<Runnable>> waitingByConnection =
             new Long2ObjectLinkedOpenHashMap<>();
     private final Long2IntOpenHashMap outstandingByConnection = new Long2IntOpenHashMap();
-    private int outstandingCount;
+    private final Map<Optional<String>, Integer> outstandingByOrganization = new HashMap<>();
     private long busyNanos;
     private boolean isRunning;
 
@@ -34,16 +43,19 @@ final class QueryScheduler {
     }
 
     /** Queues {@code query}, or returns false if a limit is reached. */
-    boolean tryAdd(long connectionId, Query query) {
-        if (outstandingCount >= MAX_QUERIES
-                || outstandingByConnection.get(connectionId) >= MAX_QUERIES_PER_CONNECTION) {
+    boolean tryAdd(Caller caller, Query query) {
+        long connectionId = caller.connectionId();
+        Optional<String> organization = Optional.ofNullable(caller.organization());
+        if (outstandingByOrganization.getOrDefault(organization, 0) >= MAX_QUERIES
+                || outstandingByConnection.get(connectionId)
+                        >= (caller.isAnonymous() ? MAX_QUERIES_PER_CONNECTION : MAX_QUERIES_PER_NODE_CONNECTION)) {
             return false;
         }
-        outstandingCount++;
+        outstandingByOrganization.merge(organization, 1, Integer::sum);
         outstandingByConnection.addTo(connectionId, 1);
         waitingByConnection
                 .computeIfAbsent(connectionId, (long _) -> new ArrayDeque<>())
-                .add(query);
+                .add(() -> query.run(() -> finish(organization, connectionId)));
         if (!isRunning) {
             isRunning = true;
             environment.execute(this::runSlice);
@@ -56,12 +68,12 @@ final class QueryScheduler {
         while (!waitingByConnection.isEmpty()
                 && environment.getMonotonicNanos() - startNanos + busyNanos < SLICE_NANOS) {
             long connectionId = waitingByConnection.firstLongKey();
-            ArrayDeque<Query> waiting = waitingByConnection.getAndMoveToLast(connectionId);
-            Query query = waiting.remove();
+            ArrayDeque<Runnable> waiting = waitingByConnection.getAndMoveToLast(connectionId);
+            Runnable query = waiting.remove();
             if (waiting.isEmpty()) {
                 waitingByConnection.removeLast();
             }
-            query.run(() -> finish(connectionId));
+            query.run();
         }
         busyNanos += environment.getMonotonicNanos() - startNanos;
         isRunning = busyNanos >= SLICE_NANOS;
@@ -71,8 +83,8 @@ final class QueryScheduler {
         }
     }
 
-    private void finish(long connectionId) {
-        outstandingCount--;
+    private void finish(Optional<String> organization, long connectionId) {
+        outstandingByOrganization.merge(organization, -1, Integer::sum);
         if (outstandingByConnection.addTo(connectionId, -1) == 1) {
             outstandingByConnection.remove(connectionId);
         }

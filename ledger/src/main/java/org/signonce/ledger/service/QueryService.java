@@ -24,6 +24,7 @@ import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PageRequest;
+import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.SealedBatch;
@@ -38,6 +39,7 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Responder;
 
 /** Serves the methods that read state. */
@@ -162,27 +164,37 @@ public final class QueryService {
                 query -> new CallResult.Success<>(partition.getState().findNotes(query)));
         serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
 
-        serveAsync(
-                LedgerMethods.GET_STATUS,
-                (height, reply) -> statusPolls.await(
-                        height,
-                        () -> reply.accept(new CallResult.Success<>(
-                                partition.getView().getStatus(submissions.getBacklogBytes())))));
+        // Thousands of these polls end with one batch, and none reads history, so they bypass the query limits.
+        environment.getNetwork().register(LedgerMethods.GET_STATUS, (caller, height, responder) -> {
+            if (partition.admit(responder)) {
+                statusPolls.await(caller.connectionId(), height, responder, () -> {
+                    PartitionStatus status = partition.getView().getStatus(submissions.getBacklogBytes());
+                    partition.getLog().awaitCommitted(() -> responder.respond(status));
+                });
+            }
+        });
         serveEvidence(LedgerMethods.POLL_EVIDENCE, evidencePolls, /* isDoubleVotesOnly= */ false);
         serveEvidence(LedgerMethods.POLL_DOUBLE_VOTES, doubleVotePolls, /* isDoubleVotesOnly= */ true);
     }
 
     private void serveEvidence(Method<Long, List<Evidence>> method, LongPolls polls, boolean isDoubleVotesOnly) {
-        serveAsync(
-                method,
-                (firstIndex, reply) -> polls.await(
-                        firstIndex,
-                        () -> loader.query(
-                                () -> new CallResult.Success<>(partition
-                                        .getView()
-                                        .getEvidenceFeed()
-                                        .read(firstIndex, LedgerMethods.MAX_QUERY_ITEMS, isDoubleVotesOnly)),
-                                reply)));
+        AsyncQuery<Long, List<Evidence>> query = (firstIndex, reply) -> loader.query(
+                () -> new CallResult.Success<>(partition
+                        .getView()
+                        .getEvidenceFeed()
+                        .read(firstIndex, LedgerMethods.MAX_QUERY_ITEMS, isDoubleVotesOnly)),
+                reply);
+        environment.getNetwork().register(method, (caller, firstIndex, responder) -> {
+            if (partition.admit(responder)) {
+                polls.await(caller.connectionId(), firstIndex, responder, () -> {
+                    if (polls.isReached(firstIndex)) {
+                        scheduleQuery(caller, query, firstIndex, responder);
+                    } else {
+                        responder.respond(List.of());
+                    }
+                });
+            }
+        });
     }
 
     private <Q, R> void serve(Method<Q, R> method, Function<Q, CallResult<R>> query) {
@@ -191,13 +203,17 @@ public final class QueryService {
 
     private <Q, R> void serveAsync(Method<Q, R> method, AsyncQuery<Q, R> query) {
         environment.getNetwork().register(method, (caller, request, responder) -> {
-            if (partition.admit(responder)
-                    && !scheduler.tryAdd(
-                            caller.connectionId(), onFinished -> runQuery(query, request, responder, onFinished))) {
-                overloadCounter.increment();
-                responder.fail(ErrorCode.OVERLOADED, "too many queries are outstanding");
+            if (partition.admit(responder)) {
+                scheduleQuery(caller, query, request, responder);
             }
         });
+    }
+
+    private <Q, R> void scheduleQuery(Caller caller, AsyncQuery<Q, R> query, Q request, Responder<R> responder) {
+        if (!scheduler.tryAdd(caller, onFinished -> runQuery(query, request, responder, onFinished))) {
+            overloadCounter.increment();
+            responder.fail(ErrorCode.OVERLOADED, "too many queries are outstanding");
+        }
     }
 
     private <Q, R> void runQuery(AsyncQuery<Q, R> query, Q request, Responder<R> responder, Runnable onFinished) {

@@ -38,7 +38,7 @@ public final class SpendFeedService {
     public void register() {
         environment.getNetwork().register(SpendFeedMethods.READ_SPEND_FEED, (caller, query, responder) -> {
             if (partition.admitUncommitted(responder)
-                    && !scheduler.tryAdd(caller.connectionId(), onFinished -> {
+                    && !scheduler.tryAdd(caller, onFinished -> {
                         responder.respond(readPage(query));
                         onFinished.run();
                     })) {

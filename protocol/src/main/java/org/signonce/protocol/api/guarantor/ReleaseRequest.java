@@ -1,12 +1,14 @@
 package org.signonce.protocol.api.guarantor;
 
 import java.util.List;
+import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.codec.ByteReader;
@@ -18,10 +20,12 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** The authority to have guarantors close the gaps of some ranges, and state their records there. */
-public sealed interface ReleaseRequest extends Encodable permits ReleaseOrder, ReleaseRequest.ReversedPayment {
+public sealed interface ReleaseRequest extends Encodable
+        permits ReleaseOrder, ReleaseRequest.ReversedPayment, ReleaseRequest.RangeSuffix {
     int MAX_LIST_SIZE = 32;
     int ORDER_TAG = 1;
     int REVERSED_PAYMENT_TAG = 2;
+    int RANGE_SUFFIX_TAG = 3;
 
     Codec<List<ReleaseRequest>> LIST_CODEC = new Codec<ReleaseRequest>(
                     ReleaseRequest::writeTagged, ReleaseRequest::readTagged)
@@ -49,10 +53,20 @@ public sealed interface ReleaseRequest extends Encodable permits ReleaseOrder, R
 
     private static ReleaseRequest readTagged(ByteReader reader) {
         int tag = reader.readByte();
+        return tag == RANGE_SUFFIX_TAG
+                ? new RangeSuffix(
+                        readWhole(reader.readByte(), reader),
+                        reader.readBoundedInt("range index", Spend.MAX_INPUTS),
+                        reader.readVarint())
+                : readWhole(tag, reader);
+    }
+
+    private static ReleaseRequest readWhole(int tag, ByteReader reader) {
         return switch (tag) {
             case ORDER_TAG -> ReleaseOrder.readFrom(reader);
             case REVERSED_PAYMENT_TAG -> new ReversedPayment(Payment.readFrom(reader), ReversalProof.readFrom(reader));
-            default -> throw new DecodeException("release request tag must be 1 or 2, got " + tag);
+            default ->
+                throw new DecodeException("release request tag must be 1 or 2, or 3 at the top level, got " + tag);
         };
     }
 
@@ -60,6 +74,7 @@ public sealed interface ReleaseRequest extends Encodable permits ReleaseOrder, R
         int tag = switch (request) {
             case ReleaseOrder _ -> ORDER_TAG;
             case ReversedPayment _ -> REVERSED_PAYMENT_TAG;
+            case RangeSuffix _ -> RANGE_SUFFIX_TAG;
         };
         writer.writeByte(tag).write(request);
     }
@@ -86,6 +101,38 @@ public sealed interface ReleaseRequest extends Encodable permits ReleaseOrder, R
         @Override
         public void writeTo(ByteWriter writer) {
             writer.write(payment).write(proof);
+        }
+    }
+
+    /** The coins from {@code offset} on of one range of {@code whole}, which is no suffix itself. */
+    record RangeSuffix(ReleaseRequest whole, int rangeIndex, long offset) implements ReleaseRequest {
+        public RangeSuffix {
+            Arguments.requireInRange(
+                    "range index", rangeIndex, 0, whole.listRanges().size() - 1L);
+            Input range = whole.listRanges().get(rangeIndex);
+            Arguments.requireInRange("offset", offset, range.offset(), range.end() - 1);
+        }
+
+        @Override
+        public List<ProvenLock> listLocks() {
+            return List.of(whole.listLocks().get(rangeIndex));
+        }
+
+        @Override
+        public List<Input> listRanges() {
+            Input range = whole.listRanges().get(rangeIndex);
+            return List.of(new Input(range.lockId(), offset, range.end() - offset));
+        }
+
+        @Override
+        public Validation validate(NetworkParameters parameters, SpendValidator validator) {
+            return whole.validate(parameters, validator);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writeTagged(writer, whole);
+            writer.writeVarint(rangeIndex).writeVarint(offset);
         }
     }
 }

@@ -1,0 +1,101 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.gateway.GatewayFixture.PRICE;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
+
+/** A failed tap's free coins return without its wallet, whatever has become of its other coins. */
+class PartialReleaseTest {
+    private final GatewayFixture fixture = new GatewayFixture(175);
+    private final GatewayFixture.Payer payer = fixture.createPayer();
+    private final Payee payee = new Payee.Account(fixture.merchant.getPublicKey());
+
+    @ParameterizedTest
+    @CsvSource({"32, true", "32, false", "100, false"})
+    void coinsBehindAFullStatementReturn(int recordCount, boolean isSettled) {
+        for (int offset = 0; offset < recordCount; offset++) {
+            Payment earlier = payer.signRange(payee, offset, 1);
+            if (isSettled) {
+                assertThat(fixture.submitPayment(earlier)).isEqualTo(PaymentOutcome.ACCEPTED);
+            } else {
+                fixture.guarantors.subList(0, 3).forEach(guarantor -> guarantor.tryRecord(earlier.spend()));
+            }
+        }
+
+        assertReturnsPrice(payer.signRange(payee, 0, recordCount + PRICE));
+    }
+
+    @Test
+    void coinsBesideAClosedLockReturn() {
+        NetworkId networkId = fixture.keys.networkId;
+        Hash closedId = fixture.submitOperation(
+                        new Operation.FundLocks(
+                                List.of(new LockOrder(payer.lock.lock().terms(), 1))),
+                        fixture.keys.issuerKey)
+                .getFundedLocks(networkId)
+                .getFirst()
+                .computeId(networkId);
+        fixture.runBatches(2);
+        List<Input> inputs =
+                List.of(new Input(closedId, 0, 1), new Input(payer.lock.lock().computeId(networkId), 0, PRICE));
+        Spend spend = new Spend(
+                networkId,
+                payer.key.getPublicKey(),
+                0,
+                inputs.stream().sorted(Comparator.comparing(Input::lockId)).toList(),
+                payee,
+                payer.signPayment().spend().paymentId());
+        fixture.guarantors.forEach(guarantor -> guarantor.closedLockIds.add(closedId));
+
+        assertReturnsPrice(new ReversalRequest(fixture.terminal, spend.sign(payer.key), List.of()));
+    }
+
+    @Test
+    void contestedCoinsReturnAfterALongOutageOfOperators() {
+        Payment payment = payer.signPayment();
+        Payment rival = payer.signConflict(payment);
+        fixture.guarantors.getFirst().tryRecord(rival.spend());
+        fixture.setBehavior(ScriptedGuarantor.Behavior.UNAVAILABLE, 2, 3, 4);
+        fixture.reconfigureGateways(Map.of("max_outbox_bytes", 100));
+        assertThat(fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment))
+                        .isReversed())
+                .isTrue();
+        fixture.runBatches(20);
+
+        fixture.setBehavior(ScriptedGuarantor.Behavior.HONEST, 2, 3, 4);
+        fixture.runBatches(20);
+
+        long balance = fixture.getBalance(payer.key);
+        expectFailure(
+                "a gateway that is short of space leaves a contested reversal to its wallet",
+                () -> assertThat(balance).isEqualTo(PRICE));
+    }
+
+    private void assertReturnsPrice(Payment payment) {
+        assertReturnsPrice(new ReversalRequest(fixture.terminal, payment));
+    }
+
+    private void assertReturnsPrice(ReversalRequest request) {
+        assertThat(fixture.reversePayment(0, request).isReversed()).isTrue();
+        fixture.runBatches(4);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+}
