@@ -31,7 +31,7 @@ import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** A gateway takes only payments that it can reverse. */
 class MerchantRegistrationTest {
-    private static final int EXCHANGE_METHOD_ID = 416;
+    private static final int EXCHANGE_METHOD_ID = 444;
 
     private final GatewayFixture fixture = new GatewayFixture(91);
     private final Payer payer = fixture.createPayer();

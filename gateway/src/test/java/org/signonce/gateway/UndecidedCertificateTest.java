@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.codec.ByteReader;
@@ -45,5 +48,30 @@ class UndecidedCertificateTest {
         fixture.startLedger();
         fixture.runBatches(5);
         assertThat(fixture.getSpendStatus(undecided).certificate()).isNotNull();
+    }
+
+    @Test
+    void reversalThatCannotCompleteIsKeptAndFillsNoOutbox() {
+        GatewayFixture fixture = new GatewayFixture(178, Map.of("max_outbox_bytes", 20_000));
+        fixture.submitOperation(
+                new Operation.RegisterCommittee(new Committee(1, fixture.keys.committee.operators(), 4)),
+                fixture.keys.issuerKey);
+        fixture.runBatches(2);
+        GatewayFixture.Payer blocked = fixture.createPayer(1, GatewayFixture.LOCK_LIFETIME_MILLIS);
+        GatewayFixture.Payer payer = fixture.createPayer();
+        fixture.setBehavior(ScriptedGuarantor.Behavior.UNAVAILABLE, 0, 1);
+
+        for (int count = 0; count < 200; count++) {
+            Payment payment = (count == 0 ? blocked : payer).signPayment();
+            assertThat(fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment))
+                            .isReversed())
+                    .isTrue();
+        }
+
+        fixture.restartGateway(0, true);
+        fixture.restartGateway(1, false);
+        fixture.setBehavior(ScriptedGuarantor.Behavior.HONEST, 0, 1);
+        fixture.runBatches(8);
+        assertThat(fixture.getBalance(blocked.key)).isEqualTo(GatewayFixture.PRICE);
     }
 }

@@ -90,7 +90,7 @@ final class FingerprintCopier {
     /** A restarted peer may have lost what it assigned while this gateway was isolated. */
     private void restartCopies() {
         hasCompletePeer = false;
-        for (Endpoint peer : statesByPeer.keySet()) {
+        for (Endpoint peer : List.copyOf(statesByPeer.keySet())) {
             if (statesByPeer.replace(peer, PeerState.COPIED, PeerState.COPYING)) {
                 requestPage(peer, FingerprintCopyRequest.FIRST);
             }

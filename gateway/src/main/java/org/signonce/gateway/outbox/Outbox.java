@@ -356,6 +356,10 @@ public final class Outbox {
         replica.takeOverEntries();
         store.writeCheckpoint();
         store.loadSpilledRecords();
+        // The age of the certificates' backlog is that of the first record, so they keep their order.
+        if (kind == OutboxKind.COMPLETIONS && !store.isWriteQueueFull()) {
+            store.compactLog(capacity.getCompactionThresholdBytes());
+        }
         capacity.refreshFreeBytes();
         environment.schedule(HEARTBEAT_INTERVAL, this::runPeriodicTasks);
     }

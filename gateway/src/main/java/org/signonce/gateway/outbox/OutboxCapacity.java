@@ -38,6 +38,11 @@ final class OutboxCapacity {
                 && !store.isWriteQueueFull();
     }
 
+    /** Returns how much log may be retained before a compaction is worth its writes. */
+    long getCompactionThresholdBytes() {
+        return Math.min(maxBytes, MIN_FREE_BYTES) / 4;
+    }
+
     boolean isHalfFull() {
         return store.getRetainedBytes() > Math.min(maxBytes, freeBytes) / 2;
     }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The in-memory index of one unfinished record. Its payload is on disk, and in memory while the cache has capacity. */
 public final class OutboxEntry {
-    final long position;
+    long position;
     final RecordId id;
     final long timeBoundMillis;
     final Origin origin;

@@ -28,6 +28,7 @@ import org.signonce.runtime.storage.RecordLog;
 final class OutboxStore {
     private static final int RECORD_HEADER_BYTES = 48;
     private static final int SCAN_BYTES = 1 << 20;
+    private static final int MAX_MOVES_PER_COMPACTION = 64;
     private static final long MAX_CACHED_BYTES = 32 << 20;
     private static final long MAX_PENDING_BYTES = 64 << 20;
 
@@ -54,6 +55,9 @@ final class OutboxStore {
     /** The spilled records that await {@link #commit} or {@link #discard}. The scan stops before them. */
     private final Set<Long> undecidedPositions = new HashSet<>();
 
+    /** The position of each payload that is being read, which no checkpoint may pass. */
+    private final List<Long> readPositions = new ArrayList<>();
+
     /** No spilled record is older than this entry. Null unless a record is spilled. */
     private @Nullable OutboxEntry spillBoundary;
 
@@ -63,6 +67,7 @@ final class OutboxStore {
     private int scanCount;
     private long exportCount;
     private long cachedBytes;
+    private long indexedBytes;
     private long checkpointPosition;
 
     /** The position after the newest {@link OutboxLogEntry.Addition}. */
@@ -158,7 +163,9 @@ final class OutboxStore {
     }
 
     void release(OutboxEntry entry) {
-        entriesByPosition.remove(entry.position);
+        if (entriesByPosition.remove(entry.position) != null) {
+            indexedBytes -= entry.getPayloadBytes() + RECORD_HEADER_BYTES;
+        }
         entriesById.remove(entry.id, entry);
         entry.isReleased = true;
         if (entry.cachedPayload != null) {
@@ -196,10 +203,34 @@ final class OutboxStore {
             callback.accept(entry.cachedPayload);
             return;
         }
-        log.read(
-                entry.position,
-                bytes -> callback.accept(
-                        ((OutboxLogEntry.Addition) decodeEntry(bytes)).record().payload()));
+        Long position = entry.position;
+        readPositions.add(position);
+        log.read(position, bytes -> {
+            readPositions.remove(position);
+            callback.accept(
+                    ((OutboxLogEntry.Addition) decodeEntry(bytes)).record().payload());
+        });
+    }
+
+    /** Moves the oldest entries to the end of the log, if it retains over {@code minBytes} and most of that is finished. */
+    void compactLog(long minBytes) {
+        if (spilledCount == 0 && getRetainedBytes() > Math.max(minBytes, 2 * indexedBytes)) {
+            for (OutboxEntry entry : entriesByPosition.values().stream()
+                    .limit(MAX_MOVES_PER_COMPACTION)
+                    .toList()) {
+                readPayload(entry, payload -> moveEntry(entry, payload));
+            }
+        }
+    }
+
+    /** The record keeps its ID, and precedes every checkpoint that passes its old position. */
+    private void moveEntry(OutboxEntry entry, byte[] payload) {
+        if (entriesByPosition.remove(entry.position, entry)) {
+            var record = new OutboxRecord(
+                    entry.id.incarnation(), entry.id.sequence(), entry.getRoute(), entry.timeBoundMillis, payload);
+            entry.position = appendRecord(record, entry.origin).position;
+            entriesByPosition.put(entry.position, entry);
+        }
     }
 
     /** Reads one page of the durable, unfinished records from {@code minPosition} on, which is 0 or the end of a page. */
@@ -250,7 +281,7 @@ final class OutboxStore {
 
     /** Logs a checkpoint if the oldest unfinished record has changed, then deletes the records before it. */
     void writeCheckpoint() {
-        long position = findUnfinishedPosition(0);
+        long position = readPositions.stream().reduce(findUnfinishedPosition(0), Math::min);
         // A checkpoint could delete a released record that is still being read.
         if (position > checkpointPosition && scanCount == 0) {
             checkpointPosition = position;
@@ -314,6 +345,7 @@ final class OutboxStore {
     }
 
     private void indexEntry(OutboxEntry entry) {
+        indexedBytes += entry.getPayloadBytes() + RECORD_HEADER_BYTES;
         entriesByPosition.put(entry.position, entry);
         entriesById.put(entry.id, entry);
     }

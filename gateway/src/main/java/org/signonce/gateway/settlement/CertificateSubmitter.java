@@ -123,7 +123,10 @@ public final class CertificateSubmitter implements Outbox.Processor {
     }
 
     private void resubmitEntry(OutboxEntry entry, byte[] bundle) {
-        if (environment.getMonotonicMillis() - entry.getStoredAtMillis() >= RENEWAL_AGE_MILLIS && outbox.isWritable()) {
+        // The peers of a stalled gateway would take each new entry over, and so multiply it.
+        if (!isStalled()
+                && environment.getMonotonicMillis() - entry.getStoredAtMillis() >= RENEWAL_AGE_MILLIS
+                && outbox.isWritable()) {
             outbox.renewEntry(entry, timeBound.getBoundMillis().orElse(0), bundle);
         } else {
             processEntry(entry);

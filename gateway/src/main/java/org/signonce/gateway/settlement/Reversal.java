@@ -101,6 +101,7 @@ final class Reversal {
 
     final Key key;
     final int committeeId;
+    final long partitionKey;
     final int ledgerPartition;
 
     /** The result of the last round, or null before the first. Owned by the {@link CompletionQueue}. */
@@ -123,6 +124,7 @@ final class Reversal {
         this.spend = spend;
         this.key = new Key(spend.signedSpend());
         this.committeeId = spend.signedSpend().spend().committeeId();
+        this.partitionKey = spend.signedSpend().spend().partitionKey();
         this.ledgerPartition = routing.getSpendPartition(spend.signedSpend().spend());
     }
 

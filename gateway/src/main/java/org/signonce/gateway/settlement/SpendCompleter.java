@@ -20,6 +20,7 @@ import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
@@ -33,7 +34,9 @@ final class SpendCompleter implements Outbox.Processor {
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
 
     /** Exceeds the time between two failed rounds of one reversal. */
-    private static final long STALL_MEMORY_MILLIS = 3_000;
+    private static final long STALL_MEMORY_MILLIS = 4_000;
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
     private final Environment environment;
     private final NetworkId networkId;
@@ -47,6 +50,7 @@ final class SpendCompleter implements Outbox.Processor {
     private final ArrayDeque<OutboxEntry> inheritedEntries = new ArrayDeque<>();
 
     private int inheritedCount;
+    private boolean isProbing;
     private long stalledUntilMillis = Long.MIN_VALUE;
 
     SpendCompleter(
@@ -71,7 +75,7 @@ final class SpendCompleter implements Outbox.Processor {
         }
     }
 
-    /** A round that reached no quorum or no ledger may have failed because this gateway is cut off. */
+    /** A gateway that reaches no quorum or no ledger may be the only one. */
     @Override
     public boolean isStalled() {
         return environment.getMonotonicMillis() < stalledUntilMillis;
@@ -178,6 +182,27 @@ final class SpendCompleter implements Outbox.Processor {
         table.finishReversal(reversal, isCompleted);
     }
 
+    /** Operators that answer but cannot vote would fail a peer too, so they cause no stall. */
+    private void updateStall(Reversal reversal, @Nullable Obstacle obstacle) {
+        Committee committee = roundContext.receiver().getRegistry().findCommittee(reversal.committeeId);
+        if (obstacle == null) {
+            stalledUntilMillis = reversal.obstacle == null ? stalledUntilMillis : Long.MIN_VALUE;
+        } else if (obstacle.equals(Obstacle.LEDGER)) {
+            stalledUntilMillis = environment.getMonotonicMillis() + STALL_MEMORY_MILLIS;
+        } else if (!reversal.isMarked() && !isProbing && committee != null) {
+            isProbing = true;
+            roundContext
+                    .receiver()
+                    .getGuarantors()
+                    .countReachableOperators(committee, reversal.partitionKey, PROBE_TIMEOUT, reachableCount -> {
+                        isProbing = false;
+                        if (reachableCount < committee.threshold()) {
+                            stalledUntilMillis = environment.getMonotonicMillis() + STALL_MEMORY_MILLIS;
+                        }
+                    });
+        }
+    }
+
     private boolean isSpaceLow() {
         return outbox.isHalfFull() || table.isNearlyFull() || inheritedCount >= ReversalLimits.MAX_REVERSALS;
     }
@@ -258,13 +283,12 @@ final class SpendCompleter implements Outbox.Processor {
 
         private void handleResult(Reversal reversal, @Nullable Obstacle obstacle) {
             Obstacle retryCause = reversal.getStoredBatch() == null ? null : obstacle;
+            updateStall(reversal, retryCause);
             getQueue(reversal).recordResult(reversal, retryCause, environment.getMonotonicMillis());
             if (retryCause == null) {
                 finishReversal(reversal, reversal.isMarked());
             } else {
-                if (!reversal.isMarked() || retryCause.equals(Obstacle.LEDGER)) {
-                    stalledUntilMillis = environment.getMonotonicMillis() + STALL_MEMORY_MILLIS;
-                }
+
                 reversal.transitionToWaiting();
                 scheduleRounds();
             }

@@ -1,7 +1,9 @@
 package org.signonce.client.guarantor;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +12,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
@@ -25,6 +29,7 @@ import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
@@ -107,6 +112,33 @@ public final class GuarantorClient {
 
     private OperatorRouter addOperator(NetworkDirectory.Operator operator) {
         return routers.computeIfAbsent(operator.key(), _ -> new OperatorRouter(environment, operator, routers.size()));
+    }
+
+    /** Passes to {@code callback} how many members of {@code committee} answer at their primary of {@code partitionKey}. */
+    public void countReachableOperators(
+            Committee committee, long partitionKey, Duration timeout, IntConsumer callback) {
+        List<Boolean> answers = new ArrayList<>();
+        Consumer<Boolean> addAnswer = isReachable -> {
+            answers.add(isReachable);
+            if (answers.size() == committee.size()) {
+                callback.accept(Collections.frequency(answers, true));
+            }
+        };
+        for (PublicKey operator : committee.operators()) {
+            OperatorRouter router = routers.get(operator);
+            if (router == null) {
+                environment.execute(() -> addAnswer.accept(false));
+            } else {
+                environment
+                        .getNetwork()
+                        .call(
+                                router.getEndpoint(router.findShardIndex(partitionKey)),
+                                GuarantorMethods.GET_ROUTING_TABLE,
+                                Empty.INSTANCE,
+                                timeout,
+                                result -> addAnswer.accept(result instanceof CallResult.Success));
+            }
+        }
     }
 
     /** Connects to the nodes of {@code operator} and fetches its routing table, so the first payment need not. */
