@@ -176,6 +176,10 @@ class GroupStateTest {
 
     @Test
     void existingDiskTakesPaymentsBesidePeersThatLackTheNewerMethods() {
+        assertRestartBesideOlderPeersTakesPayments();
+    }
+
+    private void assertRestartBesideOlderPeersTakesPayments() {
         fixture.gatewayMachines.forEach(SimulatedMachine::kill);
         fixture.gatewayMachines.subList(1, 3).forEach(this::startWithoutRebuildMethods);
         fixture.stopLedger();
@@ -206,7 +210,7 @@ class GroupStateTest {
         assertThat(fixture.gateways[0].getStatus())
                 .containsEntry("convicted_operators", List.of(operator.getPublicKey()));
 
-        existingDiskTakesPaymentsBesidePeersThatLackTheNewerMethods();
+        assertRestartBesideOlderPeersTakesPayments();
     }
 
     /** A gateway of 0.2.0 takes {@code UNKNOWN_METHOD} as a complete copy, and would report an empty disk as rebuilt. */
