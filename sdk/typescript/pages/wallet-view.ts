@@ -22,6 +22,11 @@ function createTextElement(tagName: string, textContent: string): HTMLElement {
   return Object.assign(document.createElement(tagName), { textContent });
 }
 
+export function renderNotices(selector: string, texts: readonly string[]): void {
+  getElement(selector).replaceChildren(...texts.map((text) => createTextElement("p", text)));
+  setVisible(selector, texts.length > 0);
+}
+
 export function renderBalance({ spendable, pending, account, unsettled, awaitingReclaim }: Balance): void {
   const details: [bigint, string][] = [
     [pending + account, "is on its way to this wallet."],

@@ -1,12 +1,15 @@
 import {
+  computeSpendId,
   encode,
   formatHex,
   formatPublicKey,
+  generateRecoveryCode,
+  type Hex,
+  type HistoryEntry,
   invoiceCodec,
   parsePublicKey,
   paymentCodec,
   Wallet,
-  type WalletOptions,
 } from "@signonce/sdk";
 import {
   decodeCode,
@@ -25,6 +28,8 @@ import {
   takeFragmentParameter,
   tapChannel,
 } from "./common.js";
+import { Recoveries } from "./wallet-recoveries.js";
+import { PendingTransfers } from "./wallet-transfers.js";
 import { abbreviateKey, renderBalance, renderHistory } from "./wallet-view.js";
 
 /** A till takes longer to scan a code than a gate takes to read a tap. */
@@ -41,12 +46,12 @@ function parseAddress(text: string): string {
 
 class WalletPage {
   #invoiceCode = "";
-  /** Repeating a transfer whose outcome is unknown reuses its ID, so it is sent once. */
-  readonly #requestIdsByTransfer = new Map<string, string>();
+  #shownSpendId: Hex | undefined;
 
   constructor(
     readonly wallet: Wallet,
-    readonly options: WalletOptions,
+    readonly transfers: PendingTransfers,
+    readonly recoveries: Recoveries,
     readonly topUpUrl: string | undefined,
   ) {}
 
@@ -57,7 +62,7 @@ class WalletPage {
     handleForm("#send", (getField) =>
       this.#sendTransfer(parseAddress(getField("recipient")), parseAmount(getField("amount"))),
     );
-    handleForm("#recover", (getField) => this.#recoverWallet(getField("code")));
+    handleForm("#recover", (getField) => this.recoveries.startRecovery(getField("code")));
     getElement("#decline").addEventListener("click", () => setVisible("#invoice", false));
     getElement("#close-payment").addEventListener("click", () => setVisible("#payment", false));
     tapChannel.addEventListener("message", ({ data }) => this.#handleTapMessage(data));
@@ -72,6 +77,8 @@ class WalletPage {
     setVisible("#backup", false);
     setVisible("main", true);
     this.#renderWallet();
+    this.transfers.resumeTransfers();
+    this.recoveries.resumeRecoveries().catch(showError);
     this.wallet.watch({
       locksAccount: true,
       onBalance: () => {
@@ -95,9 +102,13 @@ class WalletPage {
 
   #renderWallet(): void {
     renderBalance(this.wallet.getBalance());
-    const entries = this.wallet.getHistory({ limit: HISTORY_LIMIT });
-    renderHistory(entries);
-    if (entries.find(({ kind }) => kind === "payment")?.status !== "pending") setVisible("#payment", false);
+    renderHistory(this.wallet.getHistory({ limit: HISTORY_LIMIT }));
+    if (this.#getPaymentStatus() !== "pending") setVisible("#payment", false);
+  }
+
+  #getPaymentStatus(): HistoryEntry["status"] | undefined {
+    return this.wallet.getHistory({ limit: Number.POSITIVE_INFINITY }).find(({ id }) => id === this.#shownSpendId)
+      ?.status;
   }
 
   #handleTapMessage(message: TapMessage): void {
@@ -117,14 +128,27 @@ class WalletPage {
   }
 
   async #requestTopUp(): Promise<void> {
-    const response = await fetch(this.topUpUrl as string, { method: "POST", body: this.wallet.publicKey });
+    const response = await fetch(this.topUpUrl as string, { method: "POST", body: this.wallet.publicKey }).catch(
+      (cause) => {
+        throw new Error("The network did not answer. Check your connection and try again.", { cause });
+      },
+    );
     if (!response.ok) throw new Error("The top-up failed. Try again in a moment.");
   }
 
   async #payInvoice(): Promise<void> {
     const invoice = decodeCode(invoiceCodec, this.#invoiceCode, "payment request");
-    this.#requireFunds(invoice.amount);
-    const code = formatHex(encode(paymentCodec, await this.wallet.pay(invoice)));
+    // An invoice that is already signed needs no funds.
+    const payment = await this.wallet.pay(invoice).catch((error) => {
+      if (error.code === "insufficient_funds") this.#requireFunds(invoice.amount);
+      throw error;
+    });
+    this.#shownSpendId = computeSpendId(this.wallet.network.networkId, payment.signedSpend.spend);
+    const status = this.#getPaymentStatus();
+    if (status === "completed") throw new Error("That request is already paid.");
+    if (status === "failed")
+      throw new Error("The payment of that request failed, and cost you nothing. Ask for a new request.");
+    const code = formatHex(encode(paymentCodec, payment));
     getElement<HTMLInputElement>("#payment-code").value = code;
     sendTapMessage({ kind: "payment", code });
     setVisible("#invoice", false);
@@ -135,31 +159,15 @@ class WalletPage {
   }
 
   async #sendTransfer(recipient: string, amount: bigint): Promise<void> {
-    const transfer = `${recipient}/${amount}`;
-    if (!this.#requestIdsByTransfer.has(transfer)) this.#requireFunds(amount);
-    const requestId = this.#requestIdsByTransfer.get(transfer) ?? crypto.randomUUID();
-    this.#requestIdsByTransfer.set(transfer, requestId);
-    const { kind } = await this.wallet.send(recipient, amount, { requestId });
-    if (kind !== "pending") this.#requestIdsByTransfer.delete(transfer);
-    this.#renderWallet();
-    if (kind === "refused") throw new Error("The transfer was refused, and costs you nothing. Try again.");
-    if (kind === "accepted") showStatus(`Sent ${formatAmount(amount)}`, "success");
-    else showStatus("The transfer is pending. The wallet completes it by itself.");
-  }
-
-  async #recoverWallet(recoveryCode: string): Promise<void> {
-    showStatus("Moving the money. This usually takes a few seconds…");
-    const name = `recovery/${crypto.randomUUID()}`;
-    const lost = await Wallet.restore(this.wallet.network, name, recoveryCode, this.options);
-    try {
-      if (lost.publicKey === this.wallet.publicKey) throw new Error("That is the code of this wallet.");
-      const { sentAmount, remainingAmount } = await lost.sweep(this.wallet.publicKey);
-      const rest = ` ${formatAmount(remainingAmount)} cannot move yet. Keep the code, and enter it again later.`;
-      showStatus(`Recovered ${formatAmount(sentAmount)}.${remainingAmount > 0n ? rest : ""}`, "success");
-    } finally {
-      await lost.close();
-      indexedDB.deleteDatabase(`signonce/${name}`);
+    if (recipient === this.wallet.publicKey) throw new Error("That is your own address; nothing was sent.");
+    if (this.transfers.hasTransfer(recipient, amount)) {
+      throw new Error(
+        "An equal transfer is still pending, so this one was not sent. To pay a second time, wait for its outcome.",
+      );
     }
+    this.#requireFunds(amount);
+    await this.transfers.startTransfer(recipient, amount);
+    this.#renderWallet();
   }
 }
 
@@ -168,23 +176,29 @@ async function openPage(): Promise<void> {
   const { network, config } = await loadConfig();
   const name = `wallet/${network.networkId}`;
   const options = { gatewayUrls: config.gateway_urls, releaseDelayMillis: RELEASE_DELAY_MILLIS };
-  const startPage = (wallet: Wallet) => {
-    const page = new WalletPage(wallet, options, config.top_up_url);
+  const startPage = async (wallet: Wallet) => {
+    // A lost wallet shows no code to a till, so it keeps the default release delay.
+    const recoveries = new Recoveries(wallet, { gatewayUrls: config.gateway_urls });
+    const page = new WalletPage(wallet, await PendingTransfers.open(wallet), recoveries, config.top_up_url);
     page.start();
     if (invoiceCode !== undefined) page.showInvoice(invoiceCode);
   };
-  handleForm("#create", async () => {
-    const wallet = await Wallet.create(network, name, options);
-    setText("#recovery-code", wallet.takeRecoveryCode() as string);
+  let recoveryCode = "";
+  // The wallet exists only once its code is confirmed, so that a reload cannot leave one whose code is lost.
+  handleForm("#create", () => {
+    recoveryCode = generateRecoveryCode();
+    setText("#recovery-code", recoveryCode);
     setVisible("#setup", false);
     setVisible("#backup", true);
-    handleForm("#confirm-backup", () => {
-      setText("#recovery-code", "");
-      startPage(wallet);
-    });
+  });
+  handleForm("#confirm-backup", async () => {
+    const wallet = await Wallet.restore(network, name, recoveryCode, options);
+    recoveryCode = "";
+    setText("#recovery-code", "");
+    await startPage(wallet);
   });
   try {
-    startPage(await Wallet.open(network, name, options));
+    await startPage(await Wallet.open(network, name, options));
   } catch (error) {
     const { code } = error as { code?: string };
     if (code === "EBUSY" && invoiceCode !== undefined) sendTapMessage({ kind: "invoice", code: invoiceCode });

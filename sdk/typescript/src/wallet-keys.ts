@@ -1,6 +1,7 @@
 import { platform } from "#platform";
 import { computeSha256 } from "#primitives";
 import { formatHex, type Hex, parseHex, requireValid } from "./codec.js";
+import { generateHex } from "./crypto.js";
 import type { StoreOpener } from "./platform.js";
 import type { Signer } from "./signer.js";
 import { Store } from "./store.js";
@@ -18,6 +19,11 @@ function appendChecksum(seed: Hex): Hex {
 /** Returns the seed and a checksum, in groups of six digits. */
 export function formatRecoveryCode(seed: Hex): string {
   return appendChecksum(seed).replace(/.{6}(?!$)/g, "$&-");
+}
+
+/** Returns the code of a new key, and stores nothing. Pass it to `Wallet.restore` once the user has written it down. */
+export function generateRecoveryCode(): string {
+  return formatRecoveryCode(generateHex(SEED_DIGITS / 2));
 }
 
 /** Also takes the content of a key file, which is a seed without a checksum. An error never repeats the secret. */
