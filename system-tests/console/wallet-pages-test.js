@@ -5,6 +5,7 @@ import { chromium } from "playwright-core";
 /** @typedef {import("playwright-core").Page} Page */
 
 const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
+const SUBMISSION_URL = /\/calls\/400\?/;
 const [executablePath, walletUrl = "", tillUrl = "", screenshotDirectory = ""] = process.argv.slice(2);
 const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 /** @type {Error[]} */
@@ -52,6 +53,7 @@ async function createWallet() {
   const recoveryCode = await page.innerText("#recovery-code");
   await saveScreenshot(page, "recovery-code");
   await submitForm(page, "#confirm-backup");
+  await expectText(page, "#balance", /^0\.00$/);
   return { page, recoveryCode, address: String(await page.textContent("#address")) };
 }
 
@@ -160,12 +162,97 @@ async function checkLostPhone() {
   await expectText(friend.page, "#balance", /^40\.00$/);
 }
 
+async function createFundedWallet() {
+  const created = await createWallet();
+  await submitForm(created.page, "#top-up");
+  await expectText(created.page, "#balance", /^50\.00$/);
+  return created;
+}
+
+/** @param {Page} page */
+function countRecoveryStores(page) {
+  return page.evaluate(async () => (await indexedDB.databases()).filter(({ name }) => name?.includes("recovery")).length);
+}
+
+async function checkReloadBeforeBackupLeavesNoWallet() {
+  const page = await openPage(await createPhone(), walletUrl);
+  await submitForm(page, "#create");
+  await expectText(page, "#recovery-code", /-/);
+  await page.reload();
+  await page.locator("#setup:visible, main:visible").waitFor();
+  assert.equal(await page.isVisible("main"), false);
+  await page.context().close();
+}
+
+async function checkPendingTransferIsPaidOnce() {
+  const [{ page, address }, recipient] = await Promise.all([createFundedWallet(), createWallet()]);
+  const transfer = { recipient: recipient.address, amount: "10" };
+  await page.context().route(SUBMISSION_URL, (route) => route.abort());
+  await submitForm(page, "#send", transfer);
+  await expectText(page, "#history li", /−10\.00.*pending/);
+  await page.reload();
+  await expectText(page, "#balance", /^40\.00$/);
+  await submitForm(page, "#send", transfer);
+  await expectText(page, "#status", /pending/);
+  assert.equal(await page.innerText("#balance"), "40.00");
+
+  await page.context().unroute(SUBMISSION_URL);
+  await expectText(page, "#status", /^Sent 10\.00$/);
+  assert.equal(await page.isVisible("#transfers"), false);
+  await expectText(recipient.page, "#balance", /^10\.00$/);
+  await submitForm(page, "#send", transfer);
+  await expectText(recipient.page, "#balance", /^20\.00$/);
+  await expectText(page, "#balance", /^30\.00$/);
+  await page.locator("#send button:enabled").waitFor();
+
+  await submitForm(page, "#send", { recipient: address, amount: "4" });
+  await expectText(page, "#status", /your own address/);
+  await submitForm(page, "#send", { ...transfer, amount: "1,000" });
+  await expectText(page, "#status", /two decimals/);
+  await page.context().setOffline(true);
+  await submitForm(page, "#top-up");
+  await expectText(page, "#status", /Check your connection/);
+  await Promise.all([page.context().close(), recipient.page.context().close()]);
+}
+
+/** The lost wallet has signed a payment that no till submits, and the recovering page is reloaded while its transfer is pending. */
+async function checkInterruptedRecoveryFinishes() {
+  const [lost, { page }] = await Promise.all([createFundedWallet(), createWallet()]);
+  const remoteTill = await openPage(await createPhone(), tillUrl);
+  await submitForm(remoteTill, "#charge", { amount: "40" });
+  const invoice = String(await remoteTill.getAttribute("#invoice-link:visible", "href"));
+  const paymentCodes = [];
+  for (let attempt = 0; attempt < 2; attempt++) {
+    await lost.page.reload();
+    await submitForm(lost.page, "#enter-invoice", { invoice });
+    await submitForm(lost.page, "#pay");
+    paymentCodes.push(await lost.page.locator("#payment-code:visible").inputValue());
+  }
+  assert.equal(paymentCodes[1], paymentCodes[0]);
+  // This transfer makes the coins of the unused payment a gap, which only a release returns.
+  await submitForm(lost.page, "#send", { recipient: friend.address, amount: "1" });
+  await expectText(lost.page, "#status", /^Sent 1\.00$/);
+  await Promise.all([lost.page.context().close(), remoteTill.context().close()]);
+
+  await page.context().route(SUBMISSION_URL, (route) => route.abort());
+  await Promise.all([page.waitForRequest(SUBMISSION_URL), submitForm(page, "#recover", { code: lost.recoveryCode })]);
+  await page.reload();
+  await page.context().unroute(SUBMISSION_URL);
+  await expectText(page, "#status", /^Recovered 49\.00\.$/);
+  await expectText(page, "#balance", /^49\.00$/);
+  assert.equal(await countRecoveryStores(page), 0);
+  await page.context().close();
+}
+
 try {
   await checkPaymentAndRefund();
   await Promise.all([checkKeyIsNotExtractable(), checkSecondTabIsRefused()]);
   await checkOfflinePaymentAfterReload();
   await checkTransfer();
   await checkLostPhone();
+  await checkReloadBeforeBackupLeavesNoWallet();
+  await checkPendingTransferIsPaidOnce();
+  await checkInterruptedRecoveryFinishes();
   assert.deepEqual(pageErrors, []);
   console.log("passed");
 } finally {

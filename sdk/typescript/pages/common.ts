@@ -83,7 +83,11 @@ export function formatAmount(amount: bigint): string {
 }
 
 export function parseAmount(text: string): bigint {
-  const [, whole = "", fraction = ""] = /^(\d{0,15})(?:[.,](\d{1,2}))?$/.exec(text) ?? [];
+  const match = /^(\d{0,15})(?:[.,](\d{0,2}))?$/.exec(text);
+  if (match === null) {
+    throw new RangeError("Enter an amount with at most two decimals and no thousands separator, such as 1000 or 2.80.");
+  }
+  const [, whole = "", fraction = ""] = match;
   const amount = BigInt(whole + fraction.padEnd(2, "0"));
   if (amount === 0n) throw new RangeError("Enter an amount above zero, such as 2.80.");
   return amount;

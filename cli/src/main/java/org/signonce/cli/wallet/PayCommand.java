@@ -17,6 +17,7 @@ import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
+import org.signonce.client.wallet.Balance;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -154,6 +155,11 @@ final class PayCommand extends WalletSubcommand {
         if (terminal.connect() == 0) {
             throw new CommandException(ExitCode.UNAVAILABLE, "unavailable", "no gateway is ready; nothing was signed");
         }
+        Balance balance = wallet.getBalance();
+        if (balance.spendable() < price.amount && balance.awaitingReclaim() > 0) {
+            // Offline, the wallet cannot tell an expired lock from a wrong clock, and would sign with it.
+            resynchronizeOffsets(wallet);
+        }
         Payment payment = signWithCurrentFunds(wallet, () -> wallet.pay(tap.getInvoice()));
         retry.storeIfAbsent("payment", String.class, HexFormat.of().formatHex(payment.encode()));
         long startNanos = System.nanoTime();
@@ -186,7 +192,7 @@ final class PayCommand extends WalletSubcommand {
                 "%s %d left to spend.%nSpend %s".formatted(summary, spendable, payment.id()));
     }
 
-    /** Another device has signed the same coins, and perhaps the next ones too. */
+    /** Reads the ledger time, and how far another device may have signed the locks. */
     private void resynchronizeOffsets(Wallet wallet) {
         try {
             wallet.refresh();
