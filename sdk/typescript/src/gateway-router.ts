@@ -34,7 +34,7 @@ type Link = {
 
 export type GatewayConnections = {
   /** Rejects with `CallError` unless the gateway is ready. */
-  sendProbe(gateway: Endpoint): Promise<unknown>;
+  sendProbe(gateway: Endpoint, isBackground: boolean): Promise<unknown>;
   closeIdleConnection(gateway: Endpoint): void;
 };
 
@@ -121,7 +121,7 @@ export class GatewayRouter {
     this.#isProbingAll = true;
     await Promise.all(
       this.#links.map(async (link) => {
-        await this.#probeGateway(link);
+        await this.#probeGateway(link, false);
         void this.#probeUntilReady(link, true);
       }),
     );
@@ -164,16 +164,16 @@ export class GatewayRouter {
       }
       if (this.#isStopped) return;
       if (performance.now() - this.#lastUseMillis >= IDLE_MILLIS) link.state = "ready";
-      else await this.#probeGateway(link);
+      else await this.#probeGateway(link, true);
     }
     link.isRecovering = false;
   }
 
-  async #probeGateway(link: Link): Promise<void> {
+  async #probeGateway(link: Link, isBackground: boolean): Promise<void> {
     try {
       do {
         const startMillis = performance.now();
-        await this.connections.sendProbe(link.endpoint);
+        await this.connections.sendProbe(link.endpoint, isBackground);
         link.state = "ready";
         link.lastAnswerMillis = performance.now();
         link.roundTripMillis = Math.min(link.roundTripMillis, link.lastAnswerMillis - startMillis);

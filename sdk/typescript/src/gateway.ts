@@ -190,7 +190,7 @@ export class GatewayClient {
     readonly options: GatewayOptions,
   ) {
     this.router = new GatewayRouter(network, options.acquirer, {
-      sendProbe: (gateway) => transport.call(gateway, SUBMIT_PAYMENTS, [], PROBE_TIMEOUT_MILLIS),
+      sendProbe: (gateway, isBackground) => transport.call(gateway, { ...SUBMIT_PAYMENTS, isBackground }, [], PROBE_TIMEOUT_MILLIS),
       closeIdleConnection: (gateway) => transport.closeIdleConnection?.(gateway),
     });
   }
@@ -288,7 +288,7 @@ export class GatewayClient {
       ...payment,
       awaitsFinality: false,
     }));
-    return this.transport.call(gateway, REVERSE_PAYMENTS, requests, ATTEMPT_TIMEOUT_MILLIS);
+    return this.transport.call(gateway, { ...REVERSE_PAYMENTS, isBackground: true }, requests, ATTEMPT_TIMEOUT_MILLIS);
   }
 
   refundPayment(credential: Credential, refund: Refund, deadline: Deadline): Promise<SettlementOutcome> {
@@ -306,22 +306,22 @@ export class GatewayClient {
       this.attemptLookup(
         credential,
         paymentId,
-        askedGateways,
-        Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS),
+        askedGateways, deadline
       ),
     ).catch((error) => (error.code === "NOT_FOUND" ? undefined : Promise.reject(error)));
   }
 
-  /** Asks a gateway that is not in `askedGateways`, and adds it to them. */
+  /** Asks a gateway that is not in `askedGateways`, and adds it to them. Without `deadline` it is a background call. */
   attemptLookup(
     credential: Credential,
     paymentId: PaymentId,
     askedGateways: Endpoint[],
-    timeoutMillis = ATTEMPT_TIMEOUT_MILLIS,
+    deadline?: Deadline,
   ): Promise<Spend> {
     const gateway = this.router.selectNextGateway({ committeeId: 0, owner: credential.merchant }, askedGateways);
     askedGateways.push(gateway);
-    return this.transport.call(gateway, FIND_PAYMENT, { credential, paymentId }, timeoutMillis);
+    const timeoutMillis = Math.min(deadline?.remainingMillis ?? ATTEMPT_TIMEOUT_MILLIS, ATTEMPT_TIMEOUT_MILLIS);
+    return this.transport.call(gateway, { ...FIND_PAYMENT, isBackground: deadline === undefined }, { credential, paymentId }, timeoutMillis);
   }
 
   /** Makes one attempt, and returns no outcome if it fails. The next call then asks another gateway. */

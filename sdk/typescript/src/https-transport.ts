@@ -58,10 +58,11 @@ function parseError(status: number, body: Uint8Array): CallError | undefined {
  */
 export class HttpsTransport implements Transport {
   readonly #urls: readonly string[];
-  readonly #activeRequests = new Set<AbortController>();
+  readonly #urlIndexByRequest = new Map<AbortController, number>();
   /** A gateway that cannot reach a node may be cut off itself, so that node's calls move to the next one. */
   readonly #urlIndexByNode = new Map<string, number>();
   #urlIndex: number;
+  #gatewayCount = 0;
   #isClosed = false;
 
   constructor(
@@ -78,7 +79,7 @@ export class HttpsTransport implements Transport {
     if (attester === undefined || method.needsNoAttestation)
       return this.#postCall(endpoint, method, request, timeoutMillis);
     const call = { nonce: generateHex(32), methodId: method.id, body: encode(method.request, request) };
-    const urlIndex = this.#getUrlIndex(endpoint);
+    const urlIndex = this.#selectUrlIndex(endpoint);
     const { body, signature } = await this.#postCall(endpoint, RUN_ATTESTED_CALL, call, timeoutMillis);
     const parts = [encode(count, attester.partitionIndex), encode(RUN_ATTESTED_CALL.request, call), body];
     if (!verifySignature(attester.key, computeHash(this.network.networkId, "access/answer", ...parts), signature)) {
@@ -90,20 +91,20 @@ export class HttpsTransport implements Transport {
 
   close(): void {
     this.#isClosed = true;
-    for (const controller of this.#activeRequests) controller.abort();
+    for (const controller of this.#urlIndexByRequest.keys()) controller.abort();
   }
 
   async #postCall<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q, timeoutMillis: number): Promise<R> {
     this.#requireOpen();
-    const urlIndex = this.#getUrlIndex(endpoint);
+    const urlIndex = this.#selectUrlIndex(endpoint);
     const baseUrl = this.#urls[urlIndex];
     const relayMillis = Math.min(Math.max(1, Math.ceil(timeoutMillis)), MAX_TIMEOUT_MILLIS);
     const query = new URLSearchParams({ node: formatEndpoint(endpoint), timeout_millis: String(relayMillis) });
     const controller = new AbortController();
     // Without a Content-Type, a browser sends no preflight request.
     const init = { method: "POST", body: Uint8Array.from(encode(method.request, request)), signal: controller.signal };
-    const timer = setTimeout(() => controller.abort(), relayMillis + RELAY_MARGIN_MILLIS);
-    this.#activeRequests.add(controller);
+    const timer = setTimeout(() => this.#handleSilence(controller, urlIndex), relayMillis + RELAY_MARGIN_MILLIS);
+    this.#urlIndexByRequest.set(controller, urlIndex);
     try {
       const response = await fetch(`${baseUrl}/v1/wallet/calls/${method.id}?${query}`, init);
       const body = new Uint8Array(await response.arrayBuffer());
@@ -118,12 +119,24 @@ export class HttpsTransport implements Transport {
       throw new CallError(controller.signal.aborted ? "TIMEOUT" : "UNAVAILABLE", `${baseUrl} failed: ${reason}`);
     } finally {
       clearTimeout(timer);
-      this.#activeRequests.delete(controller);
+      this.#urlIndexByRequest.delete(controller);
     }
   }
 
-  #getUrlIndex(endpoint: Endpoint): number {
-    return this.#urlIndexByNode.get(formatEndpoint(endpoint)) ?? this.#urlIndex;
+  /** The other calls through a silent gateway fail too, so that they are repeated at the next one. */
+  #handleSilence(request: AbortController, silentIndex: number): void {
+    request.abort();
+    if (this.#urls.length === 1) return;
+    for (const [other, urlIndex] of this.#urlIndexByRequest) if (urlIndex === silentIndex) other.abort();
+  }
+
+  /** The calls to different gateways start at different URLs, so that a hedge avoids a silent one. */
+  #selectUrlIndex(endpoint: Endpoint): number {
+    const node = formatEndpoint(endpoint);
+    if (endpoint.attester === undefined && !this.#urlIndexByNode.has(node)) {
+      this.#urlIndexByNode.set(node, (this.#urlIndex + this.#gatewayCount++) % this.#urls.length);
+    }
+    return this.#urlIndexByNode.get(node) ?? this.#urlIndex;
   }
 
   #selectGatewayAfter(failedIndex: number): void {

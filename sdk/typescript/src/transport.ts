@@ -32,6 +32,8 @@ export type Method<Request, Response> = {
   response: Codec<Response>;
   /** Whether a forged response is harmless, or fails a check of its own. */
   needsNoAttestation?: boolean;
+  /** Whether a Node.js process may exit during the call. */
+  isBackground?: boolean;
   /** Returns the IDs of the locks that a key proof for `request` must enclose. */
   listLockIds?(request: Request): readonly Hex[];
 };

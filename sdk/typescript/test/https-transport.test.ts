@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { bytes, encode, struct, u8 } from "../src/codec.js";
 import { computeHash, signatureCodec } from "../src/crypto.js";
 import { HttpsTransport } from "../src/https-transport.js";
+import type { Endpoint } from "../src/transport.js";
 import { NETWORK } from "./fixtures.js";
 import { LEDGER_KEY } from "./vectors.js";
 
@@ -52,4 +53,23 @@ test("calls leave a gateway that cannot reach their node", async (context) => {
 
   await assert.rejects(callLedger(), /TIMEOUT/);
   assert.deepEqual([await callLedger(), await callLedger()], [7, 7]);
+});
+
+test("a hedge avoids a silent gateway, and one timeout there ends its other calls", async (context) => {
+  let silentOrigin: string | undefined;
+  context.mock.method(globalThis, "fetch", async (url: string, { signal }: { signal: AbortSignal }) => {
+    silentOrigin ??= new URL(url).origin;
+    if (!url.startsWith(silentOrigin)) return new Response(Uint8Array.of(7));
+    return new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+  });
+  const transport = new HttpsTransport(NETWORK, ["https://127.0.0.1:1", "https://127.0.0.1:2"]);
+  const [first, second] = NETWORK.getGatewayGroups().flat() as [Endpoint, Endpoint];
+  const callGateway = (gateway: Endpoint, timeoutMillis: number) => transport.call(gateway, { id: 1, request: u8, response: u8 }, 0, timeoutMillis);
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const silentCalls = [300, 60_000].map((timeoutMillis) => assert.rejects(callGateway(first, timeoutMillis), /TIMEOUT/));
+
+  assert.equal(await callGateway(second, 150), 7);
+  context.mock.timers.tick(1_300);
+  await Promise.all(silentCalls);
+  assert.equal(await callGateway(first, 300), 7);
 });

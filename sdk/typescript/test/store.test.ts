@@ -23,6 +23,7 @@ import { fileURLToPath } from "node:url";
 import { Worker } from "node:worker_threads";
 import { ClassicLevel } from "classic-level";
 import { encode, string } from "../src/codec.js";
+import { maskCrc, updateCrc } from "../src/node/leveldb-files.js";
 import { Store } from "../src/store.js";
 import { CorruptStoreError } from "../src/store-errors.js";
 import { createDirectory } from "./fixtures.js";
@@ -210,4 +211,23 @@ test("a store that its holder has copied keeps a lock that other network namespa
   assert.equal(tryLock(), 1);
   await store.close();
   assert.equal(tryLock(), 0);
+});
+
+test("a store opens although a value resembles the end of its table block", async () => {
+  const value = Buffer.from("marker\0....");
+  const writeTable = async () => {
+    const directory = createDirectory();
+    const database = new ClassicLevel<string, Uint8Array>(join(directory, "state"), { valueEncoding: "view", compression: false });
+    await database.put("entry", value);
+    await database.put("identity", encode(string, IDENTITY));
+    await database.compactRange("a", "z");
+    await database.close();
+    return directory;
+  };
+  const sample = await writeTable();
+  const table = readFileSync(join(sample, listDataFiles(sample).find((path) => path.endsWith(".ldb")) as string));
+  const checksumOffset = value.length - 4;
+  value.writeUInt32LE(maskCrc(table.subarray(0, table.indexOf(value) + checksumOffset).reduce(updateCrc, -1)), checksumOffset);
+
+  await assert.doesNotReject(readEntries(await writeTable()));
 });

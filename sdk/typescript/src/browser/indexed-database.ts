@@ -1,9 +1,12 @@
 import { type IDBPDatabase, openDB } from "idb";
-import { decode, encode, string } from "../codec.js";
+import { decode, encode, prefixed, string, u64 } from "../codec.js";
 import type { Database, KeyRange } from "../store.js";
-import { createStoreError } from "../store-errors.js";
+import { CorruptStoreError, createStoreError } from "../store-errors.js";
+import { CacheSeal } from "./cache-seal.js";
 
 const IDENTITY_KEY = "identity";
+const COMMIT_COUNT_KEY = "commit-count";
+const commitCountCodec = prefixed(1, u64);
 /** A page that is being reloaded releases its locks slightly after its successor has started. */
 const LOCK_TIMEOUT_MILLIS = 2_000;
 
@@ -39,8 +42,12 @@ export function acquireLock(name: string): Promise<() => Promise<void>> {
 
 /** An IndexedDB database with one opener, whose commits resolve only after the browser has flushed them to disk. */
 export class IndexedDatabase implements Database {
+  #commitCount = 0n;
+  #sealFailure: unknown;
+
   private constructor(
     private readonly connection: IDBPDatabase,
+    private readonly seal: CacheSeal,
     private readonly releaseLock: () => Promise<void>,
   ) {}
 
@@ -49,7 +56,8 @@ export class IndexedDatabase implements Database {
     let connection: IDBPDatabase | undefined;
     try {
       connection = await connectDatabase(name);
-      const database = new IndexedDatabase(connection, releaseLock);
+      const database = new IndexedDatabase(connection, await CacheSeal.open(name), releaseLock);
+      await database.#loadCommitCount(name);
       const storedIdentity = await database.get(IDENTITY_KEY).then((value) => value && decode(string, value));
       if (storedIdentity === undefined) {
         if (!createIfMissing) throw createStoreError("ENOENT", `the store "${name}" is missing`);
@@ -80,15 +88,29 @@ export class IndexedDatabase implements Database {
   }
 
   async commit(values: ReadonlyMap<string, Uint8Array | undefined>): Promise<void> {
+    if (this.#sealFailure !== undefined) throw this.#sealFailure;
+    const commitCount = ++this.#commitCount;
     const { store, done } = this.connection.transaction("entries", "readwrite", { durability: "strict" });
     const requests = [...values].map(([key, value]) =>
       value === undefined ? store.delete(key) : store.put(value, key),
     );
-    await Promise.all([...requests, done]);
+    await Promise.all([...requests, store.put(encode(commitCountCodec, commitCount), COMMIT_COUNT_KEY), done]);
+    // The commit takes effect at the next opening even without its seal, so only later ones may be reported as failed.
+    await this.seal.writeCommitCount(commitCount).catch((error) => {
+      this.#sealFailure = error;
+    });
   }
 
   close(): Promise<void> {
     this.connection.close();
     return this.releaseLock();
+  }
+
+  async #loadCommitCount(name: string): Promise<void> {
+    const [encoded, sealedCount] = await Promise.all([this.get(COMMIT_COUNT_KEY), this.seal.readCommitCount()]);
+    this.#commitCount = encoded === undefined ? 0n : decode(commitCountCodec, encoded);
+    if (this.#commitCount < sealedCount) {
+      throw new CorruptStoreError(`the store "${name}" is corrupt: it holds ${this.#commitCount} of ${sealedCount} acknowledged commits`);
+    }
   }
 }

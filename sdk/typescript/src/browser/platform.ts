@@ -2,6 +2,7 @@ import { generateHex } from "../crypto.js";
 import type { Platform } from "../platform.js";
 import { WebCryptoSigner } from "../signer.js";
 import { createStoreError } from "../store-errors.js";
+import { CacheSeal } from "./cache-seal.js";
 import { acquireLock, connectDatabase, IndexedDatabase } from "./indexed-database.js";
 
 const OWNER_KEY_NAME = "owner";
@@ -21,16 +22,17 @@ export const platform: Platform = {
 
   openDatabase: (...parameters) => IndexedDatabase.open(...parameters),
 
-  /** The key is stored last, so a store without one that holds only its identity is the rest of a failed call. */
+  /** The key is stored last, so a store without one that holds only its identity and commit count is the rest of a failed call. */
   async createWallet(name, givenSeed, openStore) {
     const seed = givenSeed ?? generateHex(32);
     const { publicKey, privateKey } = await WebCryptoSigner.importSeed(seed);
     const releaseLock = await acquireLock(`${name}/creation`);
     const connection = await connectDatabase(name).catch((error) => releaseLock().then(() => Promise.reject(error)));
     try {
-      if ((await connection.count("keys")) > 0 || (await connection.count("entries")) > 1) {
+      if ((await connection.count("keys")) > 0 || (await connection.count("entries")) > 2) {
         throw createStoreError("EEXIST", `the wallet "${name}" already exists`);
       }
+      await CacheSeal.delete(name);
       await connection.clear("entries");
       await (await openStore(publicKey, true)).close();
       const transaction = connection.transaction("keys", "readwrite", { durability: "strict" });

@@ -25,12 +25,12 @@ const CRC32C_TABLE = Int32Array.from({ length: 256 }, (_, byte) => {
   return crc;
 });
 
-function updateCrc(state: number, byte: number): number {
+export function updateCrc(state: number, byte: number): number {
   return (CRC32C_TABLE[(state ^ byte) & 0xff] as number) ^ (state >>> 8);
 }
 
 /** Returns the checksum as LevelDB stores it. */
-function maskCrc(state: number): number {
+export function maskCrc(state: number): number {
   return (((~state >>> 15) | (~state << 17)) + 0xa282ead8) >>> 0;
 }
 
@@ -118,23 +118,39 @@ function readManifest(manifest: Buffer): { logNumber: number; tableNumbers: Set<
   return state;
 }
 
-/** A table is a sequence of blocks that each end in a type and a checksum, and a footer that locates the last two. */
-function checkTable(table: Buffer): void {
-  const footerOffset = table.length - TABLE_FOOTER_BYTES;
-  const handles: Uint8Array[] = [];
-  let blockOffset = 0;
-  for (let offset = 0, state = -1; offset + TABLE_TRAILER_BYTES <= footerOffset; offset++) {
+/** Yields each offset at which a block that starts at `blockOffset` would end in a valid type and checksum. */
+function* findBlockEnds(table: Buffer, blockOffset: number, footerOffset: number): Generator<number, undefined> {
+  for (let offset = blockOffset, state = -1; offset + TABLE_TRAILER_BYTES <= footerOffset; offset++) {
     const byte = table[offset] as number;
     state = updateCrc(state, byte);
-    if (byte <= 1 && maskCrc(state) === table.readUInt32LE(offset + 1)) {
-      handles.push(encode(count, blockOffset), encode(count, offset - blockOffset));
-      blockOffset = offset + TABLE_TRAILER_BYTES;
-      offset = blockOffset - 1;
-      state = -1;
+    if (byte <= 1 && maskCrc(state) === table.readUInt32LE(offset + 1)) yield offset + TABLE_TRAILER_BYTES;
+  }
+}
+
+/**
+ * A table is a sequence of blocks that each end in a type and a checksum, and a footer that locates the last two. The index
+ * of the others may be compressed, so this searches for them, and backtracks where a block's content resembles its end.
+ */
+function checkTable(table: Buffer): void {
+  const footerOffset = table.length - TABLE_FOOTER_BYTES;
+  const blocks = [{ offset: 0, ends: findBlockEnds(table, 0, footerOffset) }];
+  const visitedOffsets = new Set<number>();
+  let validBytes = 0;
+  for (let block = blocks.at(-1); block?.offset !== footerOffset; block = blocks.at(-1)) {
+    requireValid(block !== undefined, `the block at offset ${validBytes} is damaged`);
+    const offset = block.ends.next().value;
+    if (offset === undefined) {
+      blocks.pop();
+    } else if (!visitedOffsets.has(offset)) {
+      visitedOffsets.add(offset);
+      validBytes = Math.max(validBytes, offset);
+      blocks.push({ offset, ends: findBlockEnds(table, offset, footerOffset) });
     }
   }
-  requireValid(blockOffset === footerOffset, `the block at offset ${blockOffset} is damaged`);
-  const paddedHandles = Buffer.concat(handles.slice(-4), TABLE_FOOTER_BYTES - TABLE_MAGIC.length);
+  const [metaindexOffset = 0, indexOffset = 0] = blocks.slice(-3).map(({ offset }) => offset);
+  const handles = [metaindexOffset, indexOffset - metaindexOffset - TABLE_TRAILER_BYTES, indexOffset, footerOffset - indexOffset - TABLE_TRAILER_BYTES];
+  requireValid(blocks.length >= 3, "the index is missing");
+  const paddedHandles = Buffer.concat(handles.map((value) => encode(count, value)), TABLE_FOOTER_BYTES - TABLE_MAGIC.length);
   requireValid(
     Buffer.concat([paddedHandles, TABLE_MAGIC]).equals(table.subarray(footerOffset)),
     "the footer is damaged",

@@ -30,7 +30,7 @@ export class TlsTransport implements Transport {
       connection = new Connection(endpoint, name);
       this.#connections.set(name, connection);
     }
-    const response = await connection.call(method.id, encode(method.request, request), timeoutMillis);
+    const response = await connection.call(method, encode(method.request, request), timeoutMillis);
     return decodeResponse(endpoint, method, response);
   }
 
@@ -84,7 +84,7 @@ class Connection {
     return this.#socket.destroyed;
   }
 
-  call(methodId: number, body: Uint8Array, timeoutMillis: number): Promise<Buffer> {
+  call(method: Pick<Method<never, unknown>, "id" | "isBackground">, body: Uint8Array, timeoutMillis: number): Promise<Buffer> {
     if (this.#socket.writableLength > MAX_QUEUED_BYTES)
       throw new CallError("OVERLOADED", `the queue for ${this.name} is full`);
     const callId = (this.#lastCallId % 0xffff_ffff) + 1;
@@ -100,8 +100,9 @@ class Connection {
         completeCall(new CallError("TIMEOUT", `${this.name} did not answer in ${Math.round(timeoutMillis)} ms`));
         this.#sendPing();
       }, timeoutMillis);
+      if (method.isBackground) timer.unref();
       this.#calls.set(callId, completeCall);
-      this.#writeFrame(FrameKind.request, methodId, callId, body);
+      this.#writeFrame(FrameKind.request, method.id, callId, body);
     });
   }
 

@@ -157,7 +157,7 @@ final class IntentLog {
         log.append(record.toByteArray());
         seal.update(() -> {
             flushed.forEach(Runnable::run);
-            log.deleteBefore(retainedPosition);
+            seal.deleteBefore(retainedPosition);
             isFlushPending = false;
             scheduleFlush();
         });

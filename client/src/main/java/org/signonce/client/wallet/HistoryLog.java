@@ -105,7 +105,7 @@ final class HistoryLog {
         CompletableFuture<Void> durable = new CompletableFuture<>();
         seal.update(() -> {
             if (positionsByKey.size() == MAX_RECORDS) {
-                log.deleteBefore(positionsByKey.firstEntry().getValue());
+                seal.deleteBefore(positionsByKey.firstEntry().getValue());
             }
             durable.complete(null);
         });

@@ -139,7 +139,7 @@ final class WalletStore {
             spendsSinceCheckpoint = 0;
             long position = log.append(
                     beginRecord(true).write(clock).writeRaw(encodedState).toByteArray());
-            seal.update(() -> log.deleteBefore(position));
+            seal.update(() -> seal.deleteBefore(position));
             seal.scheduleUpdate();
         }
     }

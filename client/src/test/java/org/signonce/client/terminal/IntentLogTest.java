@@ -120,6 +120,17 @@ class IntentLogTest {
         }
     }
 
+    @Test
+    void logIsRefusedWithoutTheSegmentOfItsOldestOpenIntent() throws IOException {
+        machine.kill();
+        machine.setSegmentBytes(1_000);
+        var reopened = new IntentLog(machine.boot(), 0);
+        for (int index = 0; index < 20; index++) {
+            simulation.awaitCompletion(onDurable -> reopened.openIntent(network.networkId, spend, List.of(), onDurable));
+        }
+        assertRefused(Damage.DELETE);
+    }
+
     private void assertRefused(Damage damage) throws IOException {
         machine.kill();
         SimulatedDisk disk = machine.getDisk();

@@ -16,8 +16,9 @@ import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
 /**
- * A file beside a log that has no replica, which records how much of the log was durable. The log alone cannot tell a
- * damaged last commit, a truncated segment or a deleted one from a write that never finished. Used on the event loop.
+ * A file beside a log that has no replica, which records which part of the log was durable and needed. The log alone cannot
+ * tell a damaged last commit or a truncated segment from a write that never finished, nor a lost first segment from a freed
+ * one. Used on the event loop.
  *
  * <p>The file is overwritten in place. It is smaller than a sector, so an update is atomic and needs no free space.
  */
@@ -28,8 +29,10 @@ public final class LogSeal {
     private static final byte SNAPSHOT_VERSION = 1;
 
     private static final byte VERSION = 2;
-    private static final int CONTENT_BYTES = 1 + Long.BYTES;
+    private static final int CONTENT_BYTES = 1 + 2 * Long.BYTES;
     private static final int SEAL_BYTES = CONTENT_BYTES + Integer.BYTES;
+
+    private record Range(long startPosition, long endPosition) {}
 
     private final Environment environment;
     private final String fileName;
@@ -37,7 +40,8 @@ public final class LogSeal {
     private final DiskFile file;
     private final IoQueue writeQueue;
     private List<Runnable> waiters = new ArrayList<>();
-    private long sealedPosition;
+    private Range sealed;
+    private long retainedPosition;
     private boolean isUpdateScheduled;
     private boolean isWriting;
 
@@ -51,8 +55,9 @@ public final class LogSeal {
         this.environment = environment;
         this.fileName = logName + ".seal";
         Storage storage = environment.getStorage();
-        sealedPosition = Math.max(
-                DiskStorage.callBlocking(() -> readPosition(storage.getDisk())),
+        Optional<Range> stored = DiskStorage.callBlocking(() -> readRange(storage.getDisk()));
+        long sealedPosition = Math.max(
+                stored.map(Range::endPosition).orElse(0L),
                 storage.readSnapshot(logName + "-seal")
                         .map(LogSeal::decodeSnapshot)
                         .orElse(0L));
@@ -63,6 +68,12 @@ public final class LogSeal {
             throw new CorruptDataException("log %s ends at position %d, but was durable up to position %d"
                     .formatted(logName, log.getEndPosition(), sealedPosition));
         }
+        retainedPosition = stored.map(Range::startPosition).orElse(log.getStartPosition());
+        if (log.getStartPosition() > retainedPosition) {
+            throw new CorruptDataException("log %s starts at position %d, but is needed from position %d"
+                    .formatted(logName, log.getStartPosition(), retainedPosition));
+        }
+        sealed = new Range(retainedPosition, sealedPosition);
         file = DiskStorage.callBlocking(() -> openFile(storage.getDisk()));
         writeQueue = storage.createIoQueue();
         if (log.getEndPosition() > sealedPosition) {
@@ -97,19 +108,24 @@ public final class LogSeal {
         });
     }
 
+    /** Frees the records before the durable {@code position}, once the next update has sealed that they are not needed. */
+    public void deleteBefore(long position) {
+        retainedPosition = Math.max(retainedPosition, position);
+    }
+
     private void writeSeal() {
         List<Runnable> covered = waiters;
         waiters = new ArrayList<>();
-        long position = log.getDurablePosition();
-        if (position == sealedPosition) {
+        var range = new Range(retainedPosition, log.getDurablePosition());
+        if (range.equals(sealed)) {
             finishWrite(covered);
             return;
         }
-        writeQueue.submit(() -> tryWritePosition(position), failure -> {
+        writeQueue.submit(() -> tryWriteRange(range), failure -> {
             // The records take effect at the next opening even without their seal, so their callers must learn of them.
-            sealedPosition = position;
+            sealed = range;
             finishWrite(covered);
-            failure.ifPresent(cause -> environment.halt("cannot write " + fileName, cause));
+            failure.ifPresentOrElse(cause -> environment.halt("cannot write " + fileName, cause), () -> log.deleteBefore(range.startPosition()));
         });
     }
 
@@ -121,9 +137,9 @@ public final class LogSeal {
         }
     }
 
-    private Optional<IOException> tryWritePosition(long position) {
+    private Optional<IOException> tryWriteRange(Range range) {
         try {
-            writePosition(file, position);
+            writeRange(file, range);
             return Optional.empty();
         } catch (IOException exception) {
             return Optional.of(exception);
@@ -134,7 +150,7 @@ public final class LogSeal {
         if (!disk.exists(fileName)) {
             String temporaryName = fileName + SnapshotFile.TEMPORARY_SUFFIX;
             try (DiskFile temporary = disk.open(temporaryName)) {
-                writePosition(temporary, sealedPosition);
+                writeRange(temporary, sealed);
             }
             disk.rename(temporaryName, fileName);
             disk.syncDirectory();
@@ -142,35 +158,35 @@ public final class LogSeal {
         return disk.open(fileName);
     }
 
-    private long readPosition(Disk disk) throws IOException {
+    private Optional<Range> readRange(Disk disk) throws IOException {
         try (DiskFile existing = disk.openExisting(fileName)) {
             if (existing == null) {
-                return 0;
+                return Optional.empty();
             }
             ByteBuffer seal = ByteBuffer.allocate(SEAL_BYTES);
             existing.read(0, seal);
-            long position = seal.getLong(1);
-            if (!seal.flip().equals(encodeSeal(position))) {
+            var range = new Range(seal.getLong(1), seal.getLong(1 + Long.BYTES));
+            if (!seal.flip().equals(encodeSeal(range))) {
                 throw new CorruptDataException(
                         "%s is damaged, or not a seal of version %d".formatted(fileName, VERSION));
             }
-            return position;
+            return Optional.of(range);
         }
     }
 
-    private static void writePosition(DiskFile target, long position) throws IOException {
-        target.write(0, encodeSeal(position));
+    private static void writeRange(DiskFile target, Range range) throws IOException {
+        target.write(0, encodeSeal(range));
         target.sync();
     }
 
-    private static ByteBuffer encodeSeal(long position) {
+    private static ByteBuffer encodeSeal(Range range) {
         byte[] bytes = new byte[SEAL_BYTES];
-        ByteBuffer seal = ByteBuffer.wrap(bytes).put(VERSION).putLong(position);
+        ByteBuffer seal = ByteBuffer.wrap(bytes).put(VERSION).putLong(range.startPosition()).putLong(range.endPosition());
         return seal.putInt(Segment.computeChecksum(bytes, CONTENT_BYTES)).flip();
     }
 
     private static long decodeSnapshot(byte[] seal) {
-        if (seal.length != CONTENT_BYTES || seal[0] != SNAPSHOT_VERSION) {
+        if (seal.length != 1 + Long.BYTES || seal[0] != SNAPSHOT_VERSION) {
             throw new CorruptDataException("a seal snapshot is not of version " + SNAPSHOT_VERSION);
         }
         return ByteBuffer.wrap(seal).getLong(1);
