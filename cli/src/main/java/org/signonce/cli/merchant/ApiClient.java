@@ -49,11 +49,20 @@ final class ApiClient implements AutoCloseable {
         T readBody(InputStream body) throws IOException;
     }
 
-    /** Without {@code urls}, it calls the gateways of {@code network}. */
-    ApiClient(NetworkDirectory network, List<URI> urls, GatewayCredential credential, Output output)
+    /** Without {@code urls}, it calls the gateways of {@code acquirer}, or of the only one. */
+    ApiClient(
+            NetworkDirectory network,
+            @Nullable String acquirer,
+            List<URI> urls,
+            GatewayCredential credential,
+            Output output)
             throws IOException {
+        List<String> acquirers = acquirer == null && !urls.isEmpty()
+                ? network.listAcquirers()
+                : List.of(network.resolveAcquirer(acquirer));
         List<Endpoint> gateways = network.gatewayGroups().stream()
                 .flatMap(group -> group.members().stream())
+                .filter(gateway -> acquirers.contains(gateway.organization()))
                 .toList();
         this.urls = !urls.isEmpty()
                 ? urls
@@ -102,7 +111,7 @@ final class ApiClient implements AutoCloseable {
                 if (response.statusCode() == 200) {
                     return reader.readBody(response.body());
                 }
-                failure = readServerFailure(response);
+                failure = readServerFailure(response, attempt + 1 < urls.size());
             } catch (IOException _) {
                 failure = "no valid answer from " + urls.get(urlIndex);
             }
@@ -134,11 +143,14 @@ final class ApiClient implements AutoCloseable {
                         .build();
     }
 
-    /** Returns the message of a 5xx response, and throws the error of any other. */
-    private static String readServerFailure(HttpResponse<InputStream> response) throws IOException {
+    /** Returns the message of an error that is worth another attempt, and throws any other. */
+    private static String readServerFailure(HttpResponse<InputStream> response, boolean hasUntriedUrl)
+            throws IOException {
         JsonNode error = readJson(response.body()).path("error");
         String message = error.path("message").asText("HTTP status " + response.statusCode());
-        if (response.statusCode() >= 500) {
+        // After a rotation, another gateway may have the new reversal key already.
+        if (response.statusCode() >= 500
+                || (hasUntriedUrl && error.path("code").asText().equals("reversal_key_unregistered"))) {
             return message;
         }
         int finalExitCode = response.statusCode() == 400 ? ExitCode.USAGE : ExitCode.REFUSED;

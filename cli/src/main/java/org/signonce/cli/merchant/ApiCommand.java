@@ -47,6 +47,12 @@ abstract class ApiCommand implements Callable<Integer> {
             description = "A gateway's HTTP API; repeatable. Default: each gateway's port plus 2.")
     List<URI> urls = new ArrayList<>();
 
+    @Option(
+            names = "--acquirer",
+            paramLabel = "NAME",
+            description = "The issuer of the API key, if the network has several acquirers.")
+    private @Nullable String acquirer;
+
     abstract void execute() throws IOException, InterruptedException;
 
     @Override
@@ -56,7 +62,7 @@ abstract class ApiCommand implements Callable<Integer> {
     }
 
     ApiClient openClient() throws IOException {
-        return new ApiClient(network.readNetwork(), urls, readCredential(), output);
+        return new ApiClient(network.readNetwork(), acquirer, urls, readCredential(), output);
     }
 
     private GatewayCredential readCredential() throws IOException {

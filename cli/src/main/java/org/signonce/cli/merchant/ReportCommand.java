@@ -25,6 +25,10 @@ import picocli.CommandLine.Option;
 final class ReportCommand extends ApiCommand {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
     private static final Pattern ROW_START = Pattern.compile("\n\"[a-z_]+\",[0-9]+,\"([0-9TZ:.-]+)\"");
+    /** A merchant's text cannot match, because its quotes are doubled. */
+    private static final Pattern LAST_ROW = Pattern.compile("\n\"opening_balance\",[^\n]*\n\\z");
+
+    private static final int MAX_LAST_ROW_LENGTH = 256;
 
     @Mixin
     private final DateOptions dates = new DateOptions();
@@ -61,9 +65,12 @@ final class ReportCommand extends ApiCommand {
     private void copyReport(InputStream report, OutputStream target) throws IOException {
         long progressNanos = System.nanoTime();
         long byteCount = 0;
+        var tail = new StringBuilder();
         for (byte[] chunk = readChunk(report); chunk.length > 0; chunk = readChunk(report)) {
             target.write(chunk);
             byteCount += chunk.length;
+            tail.append(new String(chunk, StandardCharsets.ISO_8859_1));
+            tail.delete(0, Math.max(0, tail.length() - MAX_LAST_ROW_LENGTH));
             if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL.toNanos()) {
                 progressNanos = System.nanoTime();
                 Matcher row = ROW_START.matcher(new String(chunk, StandardCharsets.UTF_8));
@@ -71,14 +78,22 @@ final class ReportCommand extends ApiCommand {
                         "Read %d MB%s".formatted(byteCount / 1_000_000, row.find() ? ", back to " + row.group(1) : ""));
             }
         }
+        // Behind a proxy that speaks HTTP/1.0, a body that was cut off ends without an error.
+        if (!LAST_ROW.matcher(tail).find()) {
+            throw describeInterruption();
+        }
     }
 
     private static byte[] readChunk(InputStream report) {
         try {
             return report.readNBytes(1 << 16);
         } catch (IOException _) {
-            throw new CommandException(
-                    ExitCode.UNAVAILABLE, "unavailable", "the download was interrupted; repeat this command");
+            throw describeInterruption();
         }
+    }
+
+    private static CommandException describeInterruption() {
+        return new CommandException(
+                ExitCode.UNAVAILABLE, "unavailable", "the download was interrupted; repeat this command");
     }
 }

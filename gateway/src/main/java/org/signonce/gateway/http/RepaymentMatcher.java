@@ -20,7 +20,7 @@ final class RepaymentMatcher {
     private final MerchantQueries queries;
     private final PublicKey merchant;
 
-    /** The matched refunds of the current batch that have an equal one. */
+    /** The matched refunds of the current batch. */
     private final Set<PaymentEvent> matchedRefunds = new HashSet<>();
 
     private long currentHeight;
@@ -79,7 +79,7 @@ final class RepaymentMatcher {
                         && event.position().height() + (event.isAdvanced() ? 0 : 1) == currentHeight
                         && !matchedRefunds.contains(event))
                 .toList();
-        if (refunds.size() > 1) {
+        if (!refunds.isEmpty()) {
             matchedRefunds.add(refunds.getLast());
         }
         return refunds.isEmpty()

@@ -48,7 +48,7 @@ final class SettlementReport {
             "order_reference",
             "cause",
             "refund_id");
-    private static final Pattern FORMULA_START = Pattern.compile("[-=+@'\\s]");
+    private static final Pattern FORMULA_START = Pattern.compile("[-=+@'\\p{IsWhite_Space}\\p{Cc}\\p{Cf}]");
 
     private final Environment environment;
     private final Exchange exchange;
