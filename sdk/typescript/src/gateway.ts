@@ -190,7 +190,8 @@ export class GatewayClient {
     readonly options: GatewayOptions,
   ) {
     this.router = new GatewayRouter(network, options.acquirer, {
-      sendProbe: (gateway, isBackground) => transport.call(gateway, { ...SUBMIT_PAYMENTS, isBackground }, [], PROBE_TIMEOUT_MILLIS),
+      sendProbe: (gateway, isBackground) =>
+        transport.call(gateway, { ...SUBMIT_PAYMENTS, isBackground }, [], PROBE_TIMEOUT_MILLIS),
       closeIdleConnection: (gateway) => transport.closeIdleConnection?.(gateway),
     });
   }
@@ -303,11 +304,7 @@ export class GatewayClient {
   async findPayment(credential: Credential, paymentId: PaymentId, deadline: Deadline): Promise<Spend | undefined> {
     const askedGateways: Endpoint[] = [];
     return retryUntil(`gateway method ${FIND_PAYMENT.id}`, deadline, () =>
-      this.attemptLookup(
-        credential,
-        paymentId,
-        askedGateways, deadline
-      ),
+      this.attemptLookup(credential, paymentId, askedGateways, deadline),
     ).catch((error) => (error.code === "NOT_FOUND" ? undefined : Promise.reject(error)));
   }
 
@@ -321,7 +318,12 @@ export class GatewayClient {
     const gateway = this.router.selectNextGateway({ committeeId: 0, owner: credential.merchant }, askedGateways);
     askedGateways.push(gateway);
     const timeoutMillis = Math.min(deadline?.remainingMillis ?? ATTEMPT_TIMEOUT_MILLIS, ATTEMPT_TIMEOUT_MILLIS);
-    return this.transport.call(gateway, { ...FIND_PAYMENT, isBackground: deadline === undefined }, { credential, paymentId }, timeoutMillis);
+    return this.transport.call(
+      gateway,
+      { ...FIND_PAYMENT, isBackground: deadline === undefined },
+      { credential, paymentId },
+      timeoutMillis,
+    );
   }
 
   /** Makes one attempt, and returns no outcome if it fails. The next call then asks another gateway. */

@@ -64,9 +64,12 @@ test("a hedge avoids a silent gateway, and one timeout there ends its other call
   });
   const transport = new HttpsTransport(NETWORK, ["https://127.0.0.1:1", "https://127.0.0.1:2"]);
   const [first, second] = NETWORK.getGatewayGroups().flat() as [Endpoint, Endpoint];
-  const callGateway = (gateway: Endpoint, timeoutMillis: number) => transport.call(gateway, { id: 1, request: u8, response: u8 }, 0, timeoutMillis);
+  const callGateway = (gateway: Endpoint, timeoutMillis: number) =>
+    transport.call(gateway, { id: 1, request: u8, response: u8 }, 0, timeoutMillis);
   context.mock.timers.enable({ apis: ["setTimeout"] });
-  const silentCalls = [300, 60_000].map((timeoutMillis) => assert.rejects(callGateway(first, timeoutMillis), /TIMEOUT/));
+  const silentCalls = [300, 60_000].map((timeoutMillis) =>
+    assert.rejects(callGateway(first, timeoutMillis), /TIMEOUT/),
+  );
 
   assert.equal(await callGateway(second, 150), 7);
   context.mock.timers.tick(1_300);

@@ -217,7 +217,10 @@ test("a store opens although a value resembles the end of its table block", asyn
   const value = Buffer.from("marker\0....");
   const writeTable = async () => {
     const directory = createDirectory();
-    const database = new ClassicLevel<string, Uint8Array>(join(directory, "state"), { valueEncoding: "view", compression: false });
+    const database = new ClassicLevel<string, Uint8Array>(join(directory, "state"), {
+      valueEncoding: "view",
+      compression: false,
+    });
     await database.put("entry", value);
     await database.put("identity", encode(string, IDENTITY));
     await database.compactRange("a", "z");
@@ -227,7 +230,10 @@ test("a store opens although a value resembles the end of its table block", asyn
   const sample = await writeTable();
   const table = readFileSync(join(sample, listDataFiles(sample).find((path) => path.endsWith(".ldb")) as string));
   const checksumOffset = value.length - 4;
-  value.writeUInt32LE(maskCrc(table.subarray(0, table.indexOf(value) + checksumOffset).reduce(updateCrc, -1)), checksumOffset);
+  value.writeUInt32LE(
+    maskCrc(table.subarray(0, table.indexOf(value) + checksumOffset).reduce(updateCrc, -1)),
+    checksumOffset,
+  );
 
   await assert.doesNotReject(readEntries(await writeTable()));
 });

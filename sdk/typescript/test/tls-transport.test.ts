@@ -17,7 +17,11 @@ test("a reversal at a silent gateway does not keep the process alive", async (co
   const countTimers = () => process.getActiveResourcesInfo().filter((name) => name === "Timeout").length;
   const initialCount = countTimers();
 
-  const reversal = gateways.reversePayments({ organization: "test", host: "127.0.0.1", port, caCertificate: "" }, credential, []);
+  const reversal = gateways.reversePayments(
+    { organization: "test", host: "127.0.0.1", port, caCertificate: "" },
+    credential,
+    [],
+  );
   const addedCount = countTimers() - initialCount;
   gateways.transport.close();
 

@@ -110,7 +110,9 @@ export class IndexedDatabase implements Database {
     const [encoded, sealedCount] = await Promise.all([this.get(COMMIT_COUNT_KEY), this.seal.readCommitCount()]);
     this.#commitCount = encoded === undefined ? 0n : decode(commitCountCodec, encoded);
     if (this.#commitCount < sealedCount) {
-      throw new CorruptStoreError(`the store "${name}" is corrupt: it holds ${this.#commitCount} of ${sealedCount} acknowledged commits`);
+      throw new CorruptStoreError(
+        `the store "${name}" is corrupt: it holds ${this.#commitCount} of ${sealedCount} acknowledged commits`,
+      );
     }
   }
 }

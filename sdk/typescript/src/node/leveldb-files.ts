@@ -148,9 +148,17 @@ function checkTable(table: Buffer): void {
     }
   }
   const [metaindexOffset = 0, indexOffset = 0] = blocks.slice(-3).map(({ offset }) => offset);
-  const handles = [metaindexOffset, indexOffset - metaindexOffset - TABLE_TRAILER_BYTES, indexOffset, footerOffset - indexOffset - TABLE_TRAILER_BYTES];
+  const handles = [
+    metaindexOffset,
+    indexOffset - metaindexOffset - TABLE_TRAILER_BYTES,
+    indexOffset,
+    footerOffset - indexOffset - TABLE_TRAILER_BYTES,
+  ];
   requireValid(blocks.length >= 3, "the index is missing");
-  const paddedHandles = Buffer.concat(handles.map((value) => encode(count, value)), TABLE_FOOTER_BYTES - TABLE_MAGIC.length);
+  const paddedHandles = Buffer.concat(
+    handles.map((value) => encode(count, value)),
+    TABLE_FOOTER_BYTES - TABLE_MAGIC.length,
+  );
   requireValid(
     Buffer.concat([paddedHandles, TABLE_MAGIC]).equals(table.subarray(footerOffset)),
     "the footer is damaged",

@@ -84,7 +84,11 @@ class Connection {
     return this.#socket.destroyed;
   }
 
-  call(method: Pick<Method<never, unknown>, "id" | "isBackground">, body: Uint8Array, timeoutMillis: number): Promise<Buffer> {
+  call(
+    method: Pick<Method<never, unknown>, "id" | "isBackground">,
+    body: Uint8Array,
+    timeoutMillis: number,
+  ): Promise<Buffer> {
     if (this.#socket.writableLength > MAX_QUEUED_BYTES)
       throw new CallError("OVERLOADED", `the queue for ${this.name} is full`);
     const callId = (this.#lastCallId % 0xffff_ffff) + 1;

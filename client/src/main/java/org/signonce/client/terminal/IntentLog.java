@@ -51,6 +51,7 @@ final class IntentLog {
     private final SequencedSet<Long> openIds = new LinkedHashSet<>();
     private final ByteWriter record = new ByteWriter();
     private List<Runnable> callbacks = new ArrayList<>();
+    private List<Runnable> openCallbacks = new ArrayList<>();
     private long nextFlushNanos;
     private boolean isFlushPending;
 
@@ -98,9 +99,10 @@ final class IntentLog {
         return new Intent(SignedSpend.readFrom(reader), networkId, seeds);
     }
 
-    /** Returns the new intent's ID. */
+    /** Returns the new intent's ID. {@code onDurable} precedes the seal, whose write thus overlaps the payment's round trip. */
     long openIntent(NetworkId networkId, SignedSpend signedSpend, List<Hash> seeds, Runnable onDurable) {
-        beginEntry(onDurable);
+        beginEntry(() -> {});
+        openCallbacks.add(onDurable);
         long intentId = log.getEndPosition() + record.size();
         record.writeByte(OPEN_TAG).write(networkId).writeList(seeds).write(signedSpend);
         openIds.add(intentId);
@@ -154,7 +156,9 @@ final class IntentLog {
         callbacks = new ArrayList<>(flushed.size());
         nextFlushNanos = environment.getMonotonicNanos() + flushIntervalNanos;
         long retainedPosition = openIds.isEmpty() ? log.getEndPosition() : openIds.getFirst();
-        log.append(record.toByteArray());
+        List<Runnable> opened = openCallbacks;
+        openCallbacks = new ArrayList<>(opened.size());
+        log.append(record.toByteArray(), () -> opened.forEach(Runnable::run));
         seal.update(() -> {
             flushed.forEach(Runnable::run);
             seal.deleteBefore(retainedPosition);

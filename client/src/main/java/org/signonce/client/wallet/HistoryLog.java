@@ -21,7 +21,7 @@ import org.signonce.runtime.storage.RecordLog;
 final class HistoryLog {
     static final int MAX_RECORDS = 200_000;
 
-    private static final String LOG_NAME = "history";
+    static final String LOG_NAME = "history";
 
     /** The first byte of a record tells its kind and version. */
     private static final int ENTRY_FORMAT = 1;

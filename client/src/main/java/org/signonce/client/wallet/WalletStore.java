@@ -16,6 +16,7 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.disk.LogSeal;
 import org.signonce.runtime.storage.CorruptDataException;
+import org.signonce.runtime.storage.MissingDataException;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
@@ -30,6 +31,7 @@ final class WalletStore {
     /** Versions 2 to 5 extend the checkpoint. Records of earlier versions are still read. */
     private static final int VERSION = 5;
 
+    private static final int FIRST_VERSION_WITH_HISTORY = 4;
     private static final int MAX_SPENDS_PER_CHECKPOINT = 10_000;
     private static final int MAX_RECENT_INVOICES = 1_024;
 
@@ -56,11 +58,16 @@ final class WalletStore {
         storage = environment.getStorage();
         seal = new LogSeal(environment, LOG_NAME);
         log = seal.getLog();
-        history = new HistoryLog(environment, parameters.networkId());
         archive = storage.readSnapshot(ARCHIVE_NAME)
                 .map(bytes -> new ByteReader(parameters.networkId(), bytes).readFully(InvoiceArchive::readFrom))
                 .orElseGet(InvoiceArchive::new);
         List<LogRecord> records = readFromLastCheckpoint(parameters);
+        if (!records.isEmpty()
+                && records.getFirst().version() >= FIRST_VERSION_WITH_HISTORY
+                && !storage.listLogs().contains(HistoryLog.LOG_NAME)) {
+            throw new MissingDataException("log %s of the wallet is missing".formatted(HistoryLog.LOG_NAME));
+        }
+        history = new HistoryLog(environment, parameters.networkId());
         if (records.isEmpty()) {
             state = new WalletState(parameters.networkId(), owner);
             clock = new LedgerClock(parameters.genesisTimeMillis(), environment.getWallMillis(), null);

@@ -126,7 +126,8 @@ class IntentLogTest {
         machine.setSegmentBytes(1_000);
         var reopened = new IntentLog(machine.boot(), 0);
         for (int index = 0; index < 20; index++) {
-            simulation.awaitCompletion(onDurable -> reopened.openIntent(network.networkId, spend, List.of(), onDurable));
+            simulation.awaitCompletion(
+                    onDurable -> reopened.openIntent(network.networkId, spend, List.of(), onDurable));
         }
         assertRefused(Damage.DELETE);
     }

@@ -18,6 +18,7 @@ import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.RepairableLog;
+import org.signonce.runtime.storage.SectorFile;
 import org.signonce.runtime.storage.SnapshotWriter;
 import org.signonce.runtime.storage.Storage;
 import org.signonce.runtime.storage.StorageException;
@@ -213,6 +214,12 @@ public final class DiskStorage implements Storage {
                     disk.syncDirectory();
                 },
                 onDurable);
+    }
+
+    @Override
+    public SectorFile openSealFile(String logName) {
+        requireValidName(logName);
+        return new DiskSectorFile(disk, logName + ".seal", createIoQueue());
     }
 
     @Override

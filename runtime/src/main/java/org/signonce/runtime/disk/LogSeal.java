@@ -1,6 +1,5 @@
 package org.signonce.runtime.disk;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,19 +7,15 @@ import java.util.List;
 import java.util.Optional;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.CorruptDataException;
-import org.signonce.runtime.storage.Disk;
-import org.signonce.runtime.storage.DiskFile;
-import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.MissingDataException;
 import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.SectorFile;
 import org.signonce.runtime.storage.Storage;
 
 /**
  * A file beside a log that has no replica, which records which part of the log was durable and needed. The log alone cannot
  * tell a damaged last commit or a truncated segment from a write that never finished, nor a lost first segment from a freed
  * one. Used on the event loop.
- *
- * <p>The file is overwritten in place. It is smaller than a sector, so an update is atomic and needs no free space.
  */
 public final class LogSeal {
     public static final Duration UPDATE_DELAY = Duration.ofSeconds(5);
@@ -29,16 +24,14 @@ public final class LogSeal {
     private static final byte SNAPSHOT_VERSION = 1;
 
     private static final byte VERSION = 2;
-    private static final int CONTENT_BYTES = 1 + 2 * Long.BYTES;
-    private static final int SEAL_BYTES = CONTENT_BYTES + Integer.BYTES;
+    private static final int SEAL_BYTES = 1 + 2 * Long.BYTES;
 
     private record Range(long startPosition, long endPosition) {}
 
     private final Environment environment;
-    private final String fileName;
+    private final String logName;
     private final RecordLog log;
-    private final DiskFile file;
-    private final IoQueue writeQueue;
+    private final SectorFile file;
     private List<Runnable> waiters = new ArrayList<>();
     private Range sealed;
     private long retainedPosition;
@@ -53,9 +46,10 @@ public final class LogSeal {
      */
     public LogSeal(Environment environment, String logName) {
         this.environment = environment;
-        this.fileName = logName + ".seal";
+        this.logName = logName;
         Storage storage = environment.getStorage();
-        Optional<Range> stored = DiskStorage.callBlocking(() -> readRange(storage.getDisk()));
+        file = storage.openSealFile(logName);
+        Optional<Range> stored = file.read().map(this::decodeRange);
         long sealedPosition = Math.max(
                 stored.map(Range::endPosition).orElse(0L),
                 storage.readSnapshot(logName + "-seal")
@@ -74,8 +68,6 @@ public final class LogSeal {
                     .formatted(logName, log.getStartPosition(), retainedPosition));
         }
         sealed = new Range(retainedPosition, sealedPosition);
-        file = DiskStorage.callBlocking(() -> openFile(storage.getDisk()));
-        writeQueue = storage.createIoQueue();
         if (log.getEndPosition() > sealedPosition) {
             scheduleUpdate();
         }
@@ -121,11 +113,13 @@ public final class LogSeal {
             finishWrite(covered);
             return;
         }
-        writeQueue.submit(() -> tryWriteRange(range), failure -> {
+        file.write(encodeRange(range), failure -> {
             // The records take effect at the next opening even without their seal, so their callers must learn of them.
             sealed = range;
             finishWrite(covered);
-            failure.ifPresentOrElse(cause -> environment.halt("cannot write " + fileName, cause), () -> log.deleteBefore(range.startPosition()));
+            failure.ifPresentOrElse(
+                    cause -> environment.halt("cannot write the seal of log " + logName, cause),
+                    () -> log.deleteBefore(range.startPosition()));
         });
     }
 
@@ -137,52 +131,20 @@ public final class LogSeal {
         }
     }
 
-    private Optional<IOException> tryWriteRange(Range range) {
-        try {
-            writeRange(file, range);
-            return Optional.empty();
-        } catch (IOException exception) {
-            return Optional.of(exception);
+    private static byte[] encodeRange(Range range) {
+        return ByteBuffer.allocate(SEAL_BYTES)
+                .put(VERSION)
+                .putLong(range.startPosition())
+                .putLong(range.endPosition())
+                .array();
+    }
+
+    private Range decodeRange(byte[] content) {
+        ByteBuffer seal = ByteBuffer.wrap(content);
+        if (content.length != SEAL_BYTES || seal.get() != VERSION) {
+            throw new CorruptDataException("the seal of log %s is not of version %d".formatted(logName, VERSION));
         }
-    }
-
-    private DiskFile openFile(Disk disk) throws IOException {
-        if (!disk.exists(fileName)) {
-            String temporaryName = fileName + SnapshotFile.TEMPORARY_SUFFIX;
-            try (DiskFile temporary = disk.open(temporaryName)) {
-                writeRange(temporary, sealed);
-            }
-            disk.rename(temporaryName, fileName);
-            disk.syncDirectory();
-        }
-        return disk.open(fileName);
-    }
-
-    private Optional<Range> readRange(Disk disk) throws IOException {
-        try (DiskFile existing = disk.openExisting(fileName)) {
-            if (existing == null) {
-                return Optional.empty();
-            }
-            ByteBuffer seal = ByteBuffer.allocate(SEAL_BYTES);
-            existing.read(0, seal);
-            var range = new Range(seal.getLong(1), seal.getLong(1 + Long.BYTES));
-            if (!seal.flip().equals(encodeSeal(range))) {
-                throw new CorruptDataException(
-                        "%s is damaged, or not a seal of version %d".formatted(fileName, VERSION));
-            }
-            return Optional.of(range);
-        }
-    }
-
-    private static void writeRange(DiskFile target, Range range) throws IOException {
-        target.write(0, encodeSeal(range));
-        target.sync();
-    }
-
-    private static ByteBuffer encodeSeal(Range range) {
-        byte[] bytes = new byte[SEAL_BYTES];
-        ByteBuffer seal = ByteBuffer.wrap(bytes).put(VERSION).putLong(range.startPosition()).putLong(range.endPosition());
-        return seal.putInt(Segment.computeChecksum(bytes, CONTENT_BYTES)).flip();
+        return new Range(seal.getLong(), seal.getLong());
     }
 
     private static long decodeSnapshot(byte[] seal) {

@@ -75,6 +75,9 @@ public interface Storage {
     /** Deletes a snapshot if it exists. */
     void deleteSnapshot(String name, Runnable onDurable);
 
+    /** Returns the file with the name of log {@code logName} and the suffix {@code .seal}. */
+    SectorFile openSealFile(String logName);
+
     /** Returns the raw file interface, for on-disk structures that are neither logs nor snapshots. */
     Disk getDisk();
 

@@ -1,5 +1,6 @@
 package org.signonce.testkit.terminal;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.IoQueue;
 import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.SectorFile;
 import org.signonce.runtime.storage.SnapshotWriter;
 import org.signonce.runtime.storage.Storage;
 
@@ -66,6 +68,21 @@ final class TerminalStorage implements Storage {
     @Override
     public Optional<byte[]> readSnapshot(String name) {
         return Optional.ofNullable(snapshots.get(name));
+    }
+
+    @Override
+    public SectorFile openSealFile(String logName) {
+        return new SectorFile() {
+            @Override
+            public Optional<byte[]> read() {
+                return readSnapshot(logName + ".seal");
+            }
+
+            @Override
+            public void write(byte[] content, Consumer<Optional<IOException>> callback) {
+                writeSnapshot(logName + ".seal", content, () -> callback.accept(Optional.empty()));
+            }
+        };
     }
 
     @Override

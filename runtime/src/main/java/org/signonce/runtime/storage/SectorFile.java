@@ -1,0 +1,18 @@
+package org.signonce.runtime.storage;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A file whose content fits in a sector. Overwriting it is atomic, and needs one fsync and no free space. */
+public interface SectorFile {
+    /**
+     * Blocks, and returns empty if the file was never written.
+     *
+     * @throws CorruptDataException if the file is damaged
+     */
+    Optional<byte[]> read();
+
+    /** Requires an earlier {@link #read}. Passes an I/O error to {@code callback} instead of halting the environment. */
+    void write(byte[] content, Consumer<Optional<IOException>> callback);
+}
