@@ -12,4 +12,4 @@ A spend of the running process is overdue by monotonic time alone, and a refresh
 
 **Cost.** A lock that is sent without the ledger lives from the last stored ledger time, so it is renewed earlier. A Java wallet has one more file.
 
-**Tests.** `WalletClockTest`, `WalletCommitteeTest.remembersARetirementWhenItRestartsWithoutTheLedger`, `WalletLifeCycleTest`, `wallet-clock.test.ts`, `wallet-lifecycle.test.ts`.
+**Tests.** `WalletClockTest`, `WalletCommitteeTest.remembersARetirementWhenItRestartsWithoutTheLedger`, `WalletLifeCycleTest`, `WalletExpiryTest`, `wallet-clock.test.ts`, `wallet-lifecycle.test.ts`.
