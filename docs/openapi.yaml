@@ -203,7 +203,7 @@ paths:
                   balance: {type: integer, format: int64, description: Includes unconfirmed batches.}
                   available_balance: {type: integer, format: int64, description: The part of `balance` that the merchant can move.}
                   reserved_balance: {type: integer, format: int64, description: The part of `balance` that funds reversals and refunds.}
-                  next_release_time: {type: string, format: date-time, description: When a part of `reserved_balance` next becomes available.}
+                  next_release_time: {type: string, format: date-time, description: When a part of `reserved_balance` next becomes available. Absent while that waits for the replacement of a revoked reversal key.}
                   refund_debt: {type: integer, format: int64, description: What the merchant owes to shoppers and has not funded.}
                   claims:
                     type: object

@@ -6,3 +6,6 @@ The relay's own `TIMEOUT` and `UNAVAILABLE` counted against the target node, and
 Moving all calls was rejected: one dead guarantor would keep rotating them onto the gateway that is cut off.
 
 A client may connect to more URLs. `https-transport.test.ts` shows it.
+
+The same tester paused the gateway in use, which closed a browser terminal for 12 s: hedges and probes all entered the silent URL. Calls to different gateways now
+start at different URLs, and one timeout ends all calls at that URL.

@@ -244,7 +244,24 @@ async function checkInterruptedRecoveryFinishes() {
   await page.context().close();
 }
 
+async function checkLostStoreIsRefused() {
+  const page = await openPage(await createPhone(), tillUrl);
+  await page.waitForSelector("main");
+  const isPersistent = await page.evaluate(() => navigator.storage.persisted());
+  assert.throws(() => assert.ok(isPersistent), assert.AssertionError, "known issue: a browser may evict a store, and the SDK cannot tell");
+  await page.goto(new URL("config.json", tillUrl).href);
+  await page.evaluate(async () => {
+    for (const { name } of await indexedDB.databases()) {
+      await new Promise((resolve) => indexedDB.deleteDatabase(String(name)).addEventListener("success", resolve));
+    }
+  });
+  await page.goto(tillUrl);
+  await expectText(page, "#status", /is corrupt: it holds 0 of 1/);
+  await page.context().close();
+}
+
 try {
+  await checkLostStoreIsRefused();
   await checkPaymentAndRefund();
   await Promise.all([checkKeyIsNotExtractable(), checkSecondTabIsRefused()]);
   await checkOfflinePaymentAfterReload();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.signonce.client.ledger.PaymentFeed;
 import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PaymentEvent;
@@ -134,6 +136,19 @@ class PaymentQueriesTest {
         assertThat(ledger.<List<String>>call(
                         callback -> queries.getNotes(reversalKey.getPublicKey(), subjects, callback)))
                 .containsExactly("", "");
+    }
+
+    @Test
+    void lookupContinuesAfterAFullAnswer() {
+        SignedSpend paid = ledger.createSpend(ledger.fundLock(10_000), 0, 10_000, merchantKey);
+        ledger.submit(ledger.certify(paid));
+        List<SignedOperation> refunds = LongStream.range(0, PaymentQuery.MAX_EVENTS + 10)
+                .mapToObj(nonce -> SignedOperation.sign(
+                        ledger.keys.networkId, new Operation.Refund(paid.spend(), 1), nonce, merchantKey))
+                .toList();
+        ledger.<List<Decision>>call(callback -> ledger.client.submitOperations(refunds, callback));
+
+        assertThat(findEvents(merchant, paid.id())).hasSize(1 + refunds.size()).doesNotHaveDuplicates();
     }
 
     private List<PaymentEvent> findEvents(@Nullable PublicKey payee, Object id) {

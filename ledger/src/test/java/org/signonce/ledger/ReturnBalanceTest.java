@@ -172,6 +172,34 @@ class ReturnBalanceTest {
         assertAccountBalances(30 - expectedReturns, 870);
     }
 
+    @Test
+    void nextReleaseHeightIncludesTheExtensionOfAKeyRotation() {
+        SigningKey identityKey = ledger.keys.createKey();
+        SigningKey reversalKey = ledger.keys.createKey();
+        ledger.apply(
+                new Operation.RegisterAcquirer(identityKey.getPublicKey(), reversalKey.getPublicKey()),
+                ledger.keys.issuerKey);
+        ledger.apply(new Operation.RegisterReversalKey(reversalKey.getPublicKey()), merchantKey);
+        ledger.submit(ledger.certify(tap));
+        ledger.apply(new Operation.RevokeReversalKey(), reversalKey);
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 3);
+        assertThat(ledger.getAccountDetails(merchantKey).nextReleaseHeight()).isZero();
+
+        ledger.apply(
+                new Operation.RotateReversalKey(
+                        reversalKey.getPublicKey(), ledger.keys.createKey().getPublicKey()),
+                identityKey);
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
+        long releaseHeight = ledger.getAccountDetails(merchantKey).nextReleaseHeight();
+
+        for (long height = ledger.getSealedHeight(); height <= releaseHeight + 1; height++) {
+            ledger.awaitConfirmed(height);
+            var account = ledger.getAccountDetails(merchantKey);
+            assertThat(account.reservedAmount() == 0).isEqualTo(account.creditedHeight() >= releaseHeight);
+        }
+        assertThat(ledger.getAccountDetails(merchantKey).reservedAmount()).isZero();
+    }
+
     private void collectReturns() {
         ledger.apply(new Operation.CollectReturns(0, lock.id()), ownerKey);
     }

@@ -45,6 +45,7 @@ import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
@@ -165,6 +166,11 @@ final class AccessProbe implements AutoCloseable {
             callMethod(
                     LedgerMethods.FIND_PAYMENTS,
                     PaymentQuery.parseId(payee, payment.id().toString()));
+            callMethod(
+                    LedgerMethods.FIND_MORE_PAYMENTS,
+                    new ContinuedPaymentQuery(
+                            PaymentQuery.parseId(payee, payment.id().toString()),
+                            PaymentEvent.Position.createStartOfBatch(0)));
         }
         callMethod(GatewayMethods.GET_PAYMENT_STATUS, List.of(new StatusRequest(credential, payment.spend())));
         callMethod(GatewayMethods.COMPLETE_SPENDS, List.of(new CompletionRequest(payment.signedSpend(), List.of())));

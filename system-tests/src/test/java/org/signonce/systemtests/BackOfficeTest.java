@@ -136,6 +136,37 @@ class BackOfficeTest {
     }
 
     @Test
+    void reportTellsAReversalFromAnEqualRefundAndEscapesUnicodeSpace() throws Exception {
+        Payment payment = merchant.signPayment(CLUSTER.createFundedWallet(1_000), 1_000);
+        PaymentId paymentId = payment.spend().paymentId();
+        merchant.acceptPayment(payment);
+        merchant.call(
+                        "/v1/order-references",
+                        Map.of("payment_id", paymentId.toString(), "order_reference", "\u2003=1+1"))
+                .requireSuccess();
+        CLUSTER.getLedger().awaitConfirmed(payment.spend(), ClusterExtension.TIMEOUT);
+        NetworkId networkId = CLUSTER.getNetwork().parameters().networkId();
+        List<SignedOperation> sameBatch = List.of(
+                SignedOperation.sign(networkId, new Operation.Refund(payment.spend(), 500), 1, merchant.key),
+                SignedOperation.sign(networkId, new Operation.Reverse(payment.spend()), 0, merchant.key));
+        try (var environment =
+                ProductionEnvironment.builder("merchant", CLUSTER.getNetwork()).build()) {
+            environment
+                    .<CallResult<List<Decision>>>await(
+                            callback -> new LedgerClient(environment, CLUSTER.getNetwork(), ClusterExtension.TIMEOUT)
+                                    .submitOperations(sameBatch, callback))
+                    .getOrThrow();
+        }
+
+        waitUntil("the repayments are confirmed", () -> readReport("").size() == 5);
+        assertThat(readReport(""))
+                .filteredOn(row -> "refund_paid".equals(row.get("type")))
+                .allMatch(row -> "'\u2003=1+1".equals(row.get("order_reference")))
+                .map(row -> row.get("cause"))
+                .containsExactlyInAnyOrder("refund", "reversal");
+    }
+
+    @Test
     void payoutPaysOnceAndOnlyWhatTheMerchantSigned() throws Exception {
         Path directory = CLUSTER.createDirectory("payout");
         Path keyFile = directory.resolve("merchant.key");

@@ -62,7 +62,7 @@ final class ReportCommand extends ApiCommand {
         output.printResult(Map.of("file", file.toString(), "bytes", Files.size(file)), "Wrote " + file);
     }
 
-    private void copyReport(InputStream report, OutputStream target) throws IOException {
+    void copyReport(InputStream report, OutputStream target) throws IOException {
         long progressNanos = System.nanoTime();
         long byteCount = 0;
         var tail = new StringBuilder();

@@ -173,7 +173,7 @@ final class AccountHandlers {
                 account.status().balance(),
                 account.getAvailableAmount(),
                 account.reservedAmount(),
-                account.reservedAmount() == 0
+                account.nextReleaseHeight() == 0
                         ? null
                         : SettlementReport.formatBatchTime(parameters, account.nextReleaseHeight()),
                 account.status().refundDebt(),

@@ -154,8 +154,10 @@ record PayoutHandler(
             message += ". Another %d is reserved for refunds; the next part of it becomes available at %s"
                     .formatted(
                             account.reservedAmount(),
-                            SettlementReport.formatBatchTime(
-                                    ledger.getRouting().directory().parameters(), account.nextReleaseHeight()));
+                            account.nextReleaseHeight() == 0
+                                    ? "the end of the reversal window that follows the acquirer's key rotation"
+                                    : SettlementReport.formatBatchTime(
+                                            ledger.getRouting().directory().parameters(), account.nextReleaseHeight()));
         }
         return message;
     }

@@ -15,6 +15,7 @@ import org.signonce.ledger.history.PaymentIndex;
 import org.signonce.ledger.state.StoredPaymentEvent;
 import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.ledger.store.HistorySource;
+import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentFeedPage;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
@@ -60,6 +61,10 @@ final class PaymentQueries {
     }
 
     void findPayments(PaymentQuery query, Consumer<CallResult<List<PaymentEvent>>> reply) {
+        findMorePayments(new ContinuedPaymentQuery(query, PaymentEvent.Position.createStartOfBatch(0)), reply);
+    }
+
+    void findMorePayments(ContinuedPaymentQuery query, Consumer<CallResult<List<PaymentEvent>>> reply) {
         runQuery(
                 lookupLoader,
                 (sources, end) -> new StoredPage(findEvents(sources, query, end), end, false),
@@ -85,12 +90,16 @@ final class PaymentQueries {
     }
 
     private List<StoredPaymentEvent> findEvents(
-            Supplier<HistorySource> sources, PaymentQuery query, PaymentEvent.Position end) throws IOException {
+            Supplier<HistorySource> sources, ContinuedPaymentQuery continued, PaymentEvent.Position end)
+            throws IOException {
+        PaymentQuery query = continued.query();
         return index.findBlocks(query, end).stream()
+                .filter(block -> continued.after().isBefore(block.getEnd()))
                 .flatMap(block ->
                         StoredPaymentEvent.readBlock(networkId, sources.get(), block, query.includesCertificates())
                                 .stream())
                 .filter(stored -> query.matchesSpend(stored.event().spend()))
+                .filter(stored -> continued.after().isBefore(stored.event().position()))
                 .limit(PaymentQuery.MAX_EVENTS)
                 .toList();
     }

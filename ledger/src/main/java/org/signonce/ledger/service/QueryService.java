@@ -158,6 +158,7 @@ public final class QueryService {
         serve(LedgerMethods.GET_REGISTRY_DETAILS, _ -> new CallResult.Success<>(describeRegistry()));
         serveAsync(LedgerMethods.GET_MOVEMENTS, this::getMovements);
         serveAsync(LedgerMethods.FIND_PAYMENTS, payments::findPayments);
+        serveAsync(LedgerMethods.FIND_MORE_PAYMENTS, payments::findMorePayments);
         serveAsync(LedgerMethods.READ_PAYMENT_FEED, payments::readFeed);
         serve(
                 LedgerMethods.GET_NOTES,

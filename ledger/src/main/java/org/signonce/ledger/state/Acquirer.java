@@ -79,6 +79,11 @@ final class Acquirer {
         return extensionStartHeight <= firstHeight && lastHeight <= extensionEndHeight;
     }
 
+    /** Returns the last batch of the extension, or 0 while it lasts until a rotation. */
+    long getExtensionEndHeight() {
+        return extensionEndHeight == UNTIL_ROTATION ? 0 : extensionEndHeight;
+    }
+
     void startExtension(long height) {
         if (height > extensionEndHeight) {
             extensionStartHeight = height;

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.SnapshotParts;
@@ -73,6 +74,15 @@ final class Acquirers {
         return binding != null
                 && binding.height() <= releaseHeight
                 && binding.acquirer().extendsReserves(releaseHeight, height);
+    }
+
+    /** Returns the batch that will release a reserve with {@code releaseHeight}, or 0 if that awaits a rotation. */
+    long predictReleaseHeight(PublicKey account, long releaseHeight) {
+        return releaseHeight > 0 && isReserveExtended(account, releaseHeight, releaseHeight + 1)
+                ? Objects.requireNonNull(bindingsByAccount.get(account))
+                        .acquirer()
+                        .getExtensionEndHeight()
+                : releaseHeight;
     }
 
     void apply(Credit.AcquirerChange change, long height) {

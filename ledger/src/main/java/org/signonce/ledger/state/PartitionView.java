@@ -96,7 +96,7 @@ public final class PartitionView {
         return new AccountDetails(
                 getAccount(account),
                 data.accounts().getReservedAmount(account),
-                data.accounts().getNextReleaseHeight(account),
+                data.acquirers().predictReleaseHeight(account, data.accounts().getNextReleaseHeight(account)),
                 creditedHeight.getAsLong());
     }
 

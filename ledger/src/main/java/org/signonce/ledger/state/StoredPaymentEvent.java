@@ -20,6 +20,9 @@ import org.signonce.protocol.crypto.NetworkId;
  */
 public record StoredPaymentEvent(
         PaymentEvent event, @Nullable Hash operationId) {
+    /** One hash in 32,768 is within this bound. */
+    private static final long MAX_UNAMBIGUOUS_NONCE = 1L << 48;
+
     /** Returns the events of one block. It touches no partition state, so any thread may call it. */
     public static List<StoredPaymentEvent> readBlock(
             NetworkId networkId, HistorySource source, BlockLocation location, boolean includesCertificates) {
@@ -35,8 +38,13 @@ public record StoredPaymentEvent(
         return events;
     }
 
+    /** Before rules version 3 no note held a refund's text, so a nonce that may be its hash is not reported as an ID. */
     public PaymentEvent resolveNonce(PartitionState state) {
-        return operationId == null ? event : event.withRefundNonce(state.findOperationNonce(operationId));
+        Long nonce = operationId == null ? null : state.findOperationNonce(operationId);
+        boolean isKnown = nonce != null
+                && (state.getRules().isVersion3(event.position().height())
+                        || (-MAX_UNAMBIGUOUS_NONCE <= nonce && nonce <= MAX_UNAMBIGUOUS_NONCE));
+        return isKnown ? event.withRefundNonce(nonce) : event;
     }
 
     private static void addRepayment(ByteReader entry, BlockLocation location, List<StoredPaymentEvent> events) {

@@ -18,6 +18,7 @@ import org.signonce.protocol.access.AccessRule.Audience;
 import org.signonce.protocol.access.AccessRule.Kind;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
@@ -132,6 +133,14 @@ public final class AccessTable {
                     restrict(LedgerMethods.GET_SPEND_DETAILS, List.of(SPEND_PARTY, ACQUIRER, AUDITOR)),
                     restrictToAccount(LedgerMethods.GET_MOVEMENTS, MovementQuery::account),
                     restrict(LedgerMethods.FIND_PAYMENTS, List.of(NAMED_PAYEE, AUDITOR)),
+                    restrict(
+                            LedgerMethods.FIND_MORE_PAYMENTS,
+                            List.of(
+                                    new Audience<ContinuedPaymentQuery>(
+                                            NAMED_PAYEE.name(),
+                                            (principal, continued) ->
+                                                    NAMED_PAYEE.predicate().test(principal, continued.query())),
+                                    AUDITOR)),
                     restrictToAccount(LedgerMethods.READ_PAYMENT_FEED, PaymentFeedQuery::payee),
                     restrictToAccount(LedgerMethods.GET_NOTES, NoteQuery::account),
                     restrictToAccount(LedgerMethods.GET_CLAIM_TOTALS, account -> account),

@@ -76,6 +76,7 @@ public final class LedgerClient {
     private final NetworkParameters parameters;
     private final LedgerRouting routing;
     private final PrimaryCaller caller;
+    private final MerchantQueries merchantQueries;
     private final SpendQueries spendQueries;
 
     public LedgerClient(Environment environment, NetworkDirectory directory) {
@@ -88,6 +89,7 @@ public final class LedgerClient {
         this.parameters = directory.parameters();
         this.routing = new LedgerRouting(directory);
         this.caller = new PrimaryCaller(environment, routing, retryTimeout);
+        this.merchantQueries = new MerchantQueries(environment, routing, caller);
         this.spendQueries = new SpendQueries(environment, routing, caller);
     }
 
@@ -385,7 +387,7 @@ public final class LedgerClient {
     }
 
     public MerchantQueries getMerchantQueries() {
-        return new MerchantQueries(environment, routing, caller);
+        return merchantQueries;
     }
 
     public void getReversalKeyAccounts(

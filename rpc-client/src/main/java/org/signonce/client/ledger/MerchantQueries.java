@@ -1,5 +1,6 @@
 package org.signonce.client.ledger;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.api.ledger.BondStatus;
+import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.PaymentEvent;
@@ -16,15 +18,22 @@ import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /** The queries of a merchant's back office. {@link LedgerClient#getMerchantQueries} returns an instance. */
 public final class MerchantQueries {
+    /** These two bound the memory of the lookups whose events exceed one answer. */
+    private static final int MAX_CONTINUED_LOOKUPS = 4;
+
+    private static final int MAX_CONTINUATIONS = 16;
+
     private final Environment environment;
     private final LedgerRouting routing;
     private final PrimaryCaller caller;
+    private int continuedLookupCount;
 
     MerchantQueries(Environment environment, LedgerRouting routing, PrimaryCaller caller) {
         this.environment = environment;
@@ -37,7 +46,43 @@ public final class MerchantQueries {
         callAllPartitions(
                 LedgerMethods.FIND_PAYMENTS,
                 _ -> query,
-                result -> callback.accept(result.map(MerchantQueries::groupBySpend)));
+                CallResult.forwardFailure(
+                        callback,
+                        answers ->
+                                continueLookup(query, new ArrayList<>(answers), new ArrayList<>(answers), callback)));
+    }
+
+    /** Adds to {@code answers} until no partition's last answer is full. */
+    private void continueLookup(
+            PaymentQuery query,
+            List<List<PaymentEvent>> lastAnswerByPartition,
+            List<List<PaymentEvent>> answers,
+            Consumer<CallResult<List<PaymentHistory>>> callback) {
+        int partition = lastAnswerByPartition.stream().map(List::size).toList().indexOf(PaymentQuery.MAX_EVENTS);
+        if (partition < 0) {
+            callback.accept(new CallResult.Success<>(groupBySpend(answers)));
+        } else if (answers.size() - lastAnswerByPartition.size() == MAX_CONTINUATIONS) {
+            callback.accept(new CallResult.Failure<>(
+                    ErrorCode.TOO_LARGE,
+                    "the query matches over %d events".formatted(MAX_CONTINUATIONS * PaymentQuery.MAX_EVENTS)));
+        } else if (continuedLookupCount == MAX_CONTINUED_LOOKUPS) {
+            callback.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, "too many large lookups are in progress"));
+        } else {
+            var continued = new ContinuedPaymentQuery(
+                    query, lastAnswerByPartition.get(partition).getLast().position());
+            continuedLookupCount++;
+            caller.call(partition, LedgerMethods.FIND_MORE_PAYMENTS, continued, result -> {
+                continuedLookupCount--;
+                switch (result) {
+                    case CallResult.Success<List<PaymentEvent>>(List<PaymentEvent> events) -> {
+                        lastAnswerByPartition.set(partition, events);
+                        answers.add(events);
+                        continueLookup(query, lastAnswerByPartition, answers, callback);
+                    }
+                    case CallResult.Failure<List<PaymentEvent>> failure -> callback.accept(failure.cast());
+                }
+            });
+        }
     }
 
     /**

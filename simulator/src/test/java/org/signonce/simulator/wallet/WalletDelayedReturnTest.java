@@ -1,17 +1,23 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.client.wallet.Balance;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.simulator.network.NetworkScenario;
 
 /** Money that a wallet gets back late, or only through a release. */
@@ -37,6 +43,45 @@ class WalletDelayedReturnTest {
         device.awaitBalance(balance -> balance.owed() == 200 && balance.account() == 100, Duration.ofSeconds(5));
         shop.ledger.issueFunds(shop.credential.merchant(), 200);
         device.awaitBalance(balance -> balance.owed() == 0 && balance.account() == 300, Duration.ofSeconds(5));
+    }
+
+    @Test
+    void reversalAfterTheWindowOfAForgottenPaymentIsNeitherPaidNorShown() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Spend spend = device.payAccepted(300).spend();
+        shop.runBatches(WINDOW_BATCHES + 5);
+        device.synchronizeRepeatedly(1, 700);
+        shop.ledger.submitOperation(
+                new Operation.Transfer(shop.testbed.issuerKey.getPublicKey(), 300), shop.merchantKey);
+        shop.ledger.submitOperation(new Operation.Reverse(spend), shop.merchantKey);
+
+        Balance balance = device.synchronizeRepeatedly(4, 700);
+
+        expectFailure(
+                "a wallet does not show a debt on a payment that it no longer tracks",
+                () -> assertThat(balance.owed()).isEqualTo(300));
+    }
+
+    @Test
+    void tapWhoseCoinsWereReleasedHasNoReturnedEvent() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Spend spend = device.signUnusedPayment(300).spend();
+        shop.simulation.runFor(Duration.ofSeconds(8));
+        assertThat(device.synchronizeRepeatedly(10, 1_000).spendable()).isEqualTo(1_000);
+        shop.ledger.submitOperation(new Operation.Reverse(spend), shop.merchantKey);
+        shop.runBatches(3);
+
+        var ledger = new LedgerClient(
+                shop.simulation.addClientMachine("office").boot(), shop.testbed.directory, Duration.ofMinutes(1));
+        CallResult<List<PaymentHistory>> found = shop.simulation.await(callback -> ledger.getMerchantQueries()
+                .findPayments(PaymentQuery.parseId(null, spend.id().toString()), callback));
+        List<PaymentEvent> events = found.getOrThrow().getFirst().events();
+
+        expectFailure(
+                "a failed tap whose coins were released has no returned event",
+                () -> assertThat(events).map(PaymentEvent::kind).contains(PaymentEvent.Kind.RETURNED));
     }
 
     /** A release needs only the spend's ID, which the operators report. */

@@ -179,6 +179,9 @@ public final class LedgerMethods {
             Codec.of(PaymentQuery::readFrom),
             Codec.of(PaymentEvent::readFrom).toListCodec("event count", PaymentQuery.MAX_EVENTS));
 
+    public static final Method<ContinuedPaymentQuery, List<PaymentEvent>> FIND_MORE_PAYMENTS =
+            define(354, "find_more_payments", Codec.of(ContinuedPaymentQuery::readFrom), FIND_PAYMENTS.responseCodec());
+
     public static final Method<PaymentFeedQuery, PaymentFeedPage> READ_PAYMENT_FEED =
             define(351, "read_payment_feed", Codec.of(PaymentFeedQuery::readFrom), Codec.of(PaymentFeedPage::readFrom));
 

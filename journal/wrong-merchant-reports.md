@@ -1,0 +1,14 @@
+# The merchant's report was wrong or cut short
+
+An independent tester (a model) compared reports and events with the requests that it had made.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A reversal was listed as a second refund | The last equal refund was never marked as matched | Each is marked | `BackOfficeTest` |
+| Rows lost their payment | The ledger cut a lookup to 4,096 events | The new `find_more_payments` continues it, 16 times at most, and then the lookup fails | `PaymentQueriesTest` |
+| `merchant report` kept a truncated file | An HTTP/1.0 proxy ends a body without an error | The last row is required | `ReportCommandTest` |
+| A formula behind Unicode space was not escaped | `\s` is ASCII | The Unicode classes | `BackOfficeTest` |
+| `next_release_time` was too early after a key rotation | An extended reserve moves one batch at a time | The extension's end is reported | `ReturnBalanceTest` |
+| A refund of 0.2.0 had an invented ID | Its hash has no note, like an SDK's number | Before rules version 3, a nonce beyond 2^48 is omitted, even if an SDK chose it | None; checked on a cluster of 0.2.0 |
+
+A failed tap whose coins were released still has no `returned` event. A release names coins and no payment, so that needs a new ledger entry.
