@@ -6,7 +6,7 @@ beside the third, and accepted a payment with the convicted vote.
 **Cause.** The ledger's answer stood in for the missing peer, although a conviction takes effect before it reaches the ledger.
 
 **Fix.** While a peer is down, a starting gateway also reads the watchtowers' feeds, which store evidence before they publish it. One of each group suffices if
-the other peer has kept running and in contact. Otherwise it needs all.
+the other peer has never been without a peer. Otherwise it needs all.
 
 **Cost.** A gateway that starts while a peer and those watchtowers are down takes no payments until either is back.
 

@@ -11,10 +11,12 @@ one disk while a peer was down, one was. Reading found a third case: a crash of 
 | An old disk beside a peer that was down or isolated looks like two current disks | Until the third member is back, each payment first fetches its ID from the ledger |
 
 Waiting for the third member in the last case would be simpler. It would also keep a group down after a power loss that one machine does not
-survive. Where two peers disagree on an ID, a new disk marks it as contested: its lost vote may have been either one.
+survive. A first version trusted a running peer that had lost the other two more than a second apart. A tester broke it: the first
+can return, and accept with the second, while that peer is paused. Now any second without a peer counts.
+Where two peers disagree on an ID, a new disk marks it as contested: its lost vote may have been either one.
 
 **Cost.** A second fsync for each batch on both gateways, and twice the fingerprint traffic; neither was measured. Log records of version 2, and
-method 442. A new disk takes no payments while a peer is down. The two gateways of the last case need the ledger for each payment.
+method 442. A new disk takes no payments while a peer is down. After a restart while a peer is down, both running gateways need the ledger for each payment.
 
 **Still open.**
 
@@ -22,6 +24,8 @@ method 442. A new disk takes no payments while a peer is down. The two gateways 
   know. Guarantors cannot decide either, because two spends may have different committees. A fix needs a home group for each terminal, and ends failover between groups.
 - A group forgets an ID after 505,000 to 1,010,000 payments. Keeping all takes a disk index that grows by 55 GB a day at 40,000 payments a second. It was not built.
 - A member that runs 0.2.0 checks no claims, and one that runs 0.3.0 still pushes its table.
-- With an old disk and the other holder down, an ID is unknown if its certificate is only in that holder's outbox, or if it was assigned in the last second before both stopped.
+- With an old disk and the other holder down, an ID is unknown if its certificate is only in that holder's outbox.
+- A gateway that crashes before a peer has answered submits that record after its restart, because it cannot tell it from an accepted one. If another spend has
+  taken the ID meanwhile, both are charged until the terminal reverses the pending one.
 
 **Tests.** `RecentSpendsTest`, `PaymentIdRecoveryTest`, `FingerprintLogTest`.

@@ -10,6 +10,8 @@ A reversal refused an attempt whose certificate stayed in the outbox.
 majority, and after one contradiction the record goes to the other peer. A race has exactly one winner, and no copy of the loser. Logging
 the discard on the peers was rejected: a peer can take its copy over before the discard arrives.
 
+A second tester found that a record which no peer had answered was still submitted, although another spend could take its ID. It is now discarded too.
+
 **Cost.** Some refusals are now `PENDING`; a terminal reverses both. A backup of the creator's disk from the milliseconds between a record and its discard would still submit it.
 
 **Test.** `RefusalFinalityTest`.

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -61,10 +63,15 @@ class PaymentIdRecoveryTest {
         assertThat(submitAt(2, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
-    @Test
-    void peerThatWasIsolatedDoesNotCompleteAnOldDisk() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void peerThatWasIsolatedDoesNotCompleteAnOldDisk(int batchesBetweenLosses) {
         SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
+        fixture.gatewayMachines.get(1).pause();
+        fixture.runBatches(batchesBetweenLosses);
         fixture.simulation.getNetwork().isolate(List.of(fixture.getGateway(2)));
+        fixture.gatewayMachines.get(1).resume();
+        fixture.runBatches(3);
         assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.runBatches(3);
         fixture.gatewayMachines.subList(0, 2).forEach(SimulatedMachine::kill);

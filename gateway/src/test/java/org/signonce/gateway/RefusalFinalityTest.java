@@ -1,6 +1,7 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -54,6 +55,44 @@ class RefusalFinalityTest {
 
         assertThat(outcomesByPayment).containsValues(PaymentOutcome.ACCEPTED, PaymentOutcome.PENDING);
         assertNoRefusedAttemptIsSettled();
+    }
+
+    @Test
+    void spendThatNoPeerHasConfirmedIsNotChargedBesideAnotherOfItsPaymentId() {
+        Payment payment = payer.signPayment();
+        IntStream.of(1, 2)
+                .forEach(peer ->
+                        fixture.simulation.getNetwork().blockLink(fixture.getGateway(0), fixture.getGateway(peer)));
+assertThat(fixture.submitPayment(payment).isAccepted()).isFalse();
+        assertThat(fixture.submitPayment(1, fixture.createRequest(payer.signAgain(payment))))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(4);
+
+        fixture.simulation.getNetwork().heal();
+        fixture.runBatches(4);
+
+        assertThat(fixture.submitPayment(payment).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
+    }
+
+    @Test
+    void spendThatIsRecoveredUnconfirmedIsNotChargedBesideAnotherOfItsPaymentId() {
+        Payment payment = payer.signPayment();
+        IntStream.of(1, 2)
+                .forEach(peer ->
+                        fixture.simulation.getNetwork().blockLink(fixture.getGateway(0), fixture.getGateway(peer)));
+assertThat(fixture.submitPayment(payment).isAccepted()).isFalse();
+        assertThat(fixture.submitPayment(1, fixture.createRequest(payer.signAgain(payment))))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+
+        fixture.restartGateway(0, false);
+        fixture.simulation.getNetwork().heal();
+        fixture.runBatches(6);
+
+        long balance = fixture.getBalance(fixture.merchant);
+        expectFailure(
+                "after a crash, a pending spend is charged beside another of its payment ID until it is reversed",
+                () -> assertThat(balance).isEqualTo(GatewayFixture.PRICE));
     }
 
     @Test

@@ -333,6 +333,10 @@ class HttpApiTest {
         String unknownPath =
                 "/v1/payments/pay_" + Base64.getUrlEncoder().withoutPadding().encodeToString(unknown.encode());
         get(unknownPath).requireError(404, "payment_not_found", "id");
+        assertThat(post("/v1/payments/" + unknown.id() + "/refunds", Map.of("refund_id", "a", "amount", 1))
+                        .status())
+                .as("the status of not_settled")
+                .isEqualTo(409);
         post("/v1/payments", createSubmission(forged)).requireError(402, "unknown_committee", "payment");
         assertThat(reversePayment(apiKey, forged).status()).isEqualTo(402);
         assertThat(post(unknownPath + "/refunds", Map.of("refund_id", "a", "amount", 1))

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.signonce.protocol.codec.Codec;
@@ -35,7 +34,7 @@ final class FingerprintReplicator {
     private final long incarnation;
     private final List<PeerStream> streams;
 
-    /** The peers that have not answered since all of them fell silent together. */
+    /** The peers that have not answered since all of them were silent. */
     private final Set<PeerStream> missingPeers = new HashSet<>();
 
     FingerprintReplicator(Environment environment, GroupMembership membership, List<FingerprintTable> tables) {
@@ -66,13 +65,9 @@ final class FingerprintReplicator {
         return !missingPeers.isEmpty();
     }
 
-    /** A peer that answered for longer than the others has streamed what it accepted with them. */
     private void detectIsolation() {
-        LongSummaryStatistics answerMillis =
-                streams.stream().mapToLong(stream -> stream.lastAnswerMillis).summaryStatistics();
-        if (!streams.isEmpty()
-                && environment.getMonotonicMillis() - answerMillis.getMax() > MIN_SILENCE_MILLIS
-                && answerMillis.getMax() - answerMillis.getMin() < MIN_SILENCE_MILLIS) {
+        long nowMillis = environment.getMonotonicMillis();
+        if (streams.stream().allMatch(stream -> nowMillis - stream.lastAnswerMillis > MIN_SILENCE_MILLIS)) {
             missingPeers.addAll(streams);
         }
     }

@@ -165,8 +165,8 @@ public final class Outbox {
     }
 
     /**
-     * Stores a record for the processor, which gets it after the write, durable or not, unless the peers contradict {@code
-     * claims}. This gateway must have assigned their payment IDs, so that a peer stores only what has a majority.
+     * Stores a record for the processor, which gets it after the write. A record with {@code claims} is discarded unless it becomes
+     * durable. This gateway must have assigned their payment IDs, so that a peer stores only what has a majority.
      */
     void append(
             int route, long timeBoundMillis, byte[] payload, PaymentIdClaims claims, Consumer<WriteResult> callback) {
@@ -178,7 +178,7 @@ public final class Outbox {
         }
         long exportCount = store.getExportCount();
         Runnable onDurable = replicator.replicate(record, claims, result -> {
-            if (result.conflicts().isEmpty()) {
+            if (result.isDurable() || claims.isEmpty()) {
                 store.commit(entry);
                 callback.accept(result);
                 if (!isSpilled) {
