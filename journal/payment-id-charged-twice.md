@@ -17,6 +17,8 @@ Where two peers disagree on an ID, a new disk marks it as contested: its lost vo
 
 **Cost.** A second fsync for each batch on both gateways, and twice the fingerprint traffic; neither was measured. Log records of version 2, and
 method 442. A new disk takes no payments while a peer is down. After a restart while a peer is down, both running gateways need the ledger for each payment.
+They cannot tell two intact disks from a rolled-back one, so accepting without the ledger would allow the double charge again. Reading all recent IDs from the
+ledger once would end that state sooner; it has no such query.
 
 **Still open.**
 

@@ -1,6 +1,7 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -92,6 +93,24 @@ class PaymentIdRecoveryTest {
         fixture.restartGateway(0, true);
 
         assertSecondSpendIsNotAccepted(2, 0);
+    }
+
+    @Test
+    void twoGatewaysThatRestartedWithoutTheThirdAcceptInALedgerOutage() {
+        acceptWithoutThirdGateway();
+        IntStream.range(0, 2).forEach(fixture::startGateway);
+        fixture.runBatches(3);
+        assertThat(submitAt(0, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        fixture.stopLedger();
+        PaymentOutcome outcome = submitAt(0, payer.signPayment());
+
+        expectFailure(
+                "after a restart without the third gateway, each payment needs the ledger",
+                () -> assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED));
+        fixture.restartGateway(2, true);
+        fixture.runBatches(3);
+        assertThat(submitAt(0, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     private void acceptWithoutThirdGateway() {

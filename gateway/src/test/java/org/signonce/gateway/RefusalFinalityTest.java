@@ -63,7 +63,7 @@ class RefusalFinalityTest {
         IntStream.of(1, 2)
                 .forEach(peer ->
                         fixture.simulation.getNetwork().blockLink(fixture.getGateway(0), fixture.getGateway(peer)));
-assertThat(fixture.submitPayment(payment).isAccepted()).isFalse();
+        assertThat(fixture.submitPayment(payment).isAccepted()).isFalse();
         assertThat(fixture.submitPayment(1, fixture.createRequest(payer.signAgain(payment))))
                 .isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.runBatches(4);
@@ -81,7 +81,7 @@ assertThat(fixture.submitPayment(payment).isAccepted()).isFalse();
         IntStream.of(1, 2)
                 .forEach(peer ->
                         fixture.simulation.getNetwork().blockLink(fixture.getGateway(0), fixture.getGateway(peer)));
-assertThat(fixture.submitPayment(payment).isAccepted()).isFalse();
+        assertThat(fixture.submitPayment(payment).isAccepted()).isFalse();
         assertThat(fixture.submitPayment(1, fixture.createRequest(payer.signAgain(payment))))
                 .isEqualTo(PaymentOutcome.ACCEPTED);
 
