@@ -4,9 +4,11 @@
 
 **Cause.** Connection i was granted 1/i of the request budget, and no share was taken back, so the total grew as the harmonic series.
 
-**Fix.** Equal shares end at twice the budget. Beyond that, a connection has one request of at most 1/16,384 of the budget, which is less than its TLS session takes.
+**Fix.** At twice the budget, the connections that hold the most are closed, and their buffers freed at once.
+
+**Failed attempt.** Ending the equal shares at twice the budget bounded the heap, but a tester (a model) then locked other clients out with 52 headers.
 Allocating the body as it arrives was rejected, because a client can send the bytes too.
 
-**Cost.** While clients hold twice the budget, larger anonymous requests get `OVERLOADED`. An incomplete frame holds its share for at most 30 s.
+**Cost.** A connection that holds over twice its share can be closed.
 
 **Test.** `RequestBudgetTest.shouldBoundTheSharesOfConnectionsThatOpenOneAfterAnother`.

@@ -1,6 +1,7 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import java.io.IOException;
@@ -50,16 +51,7 @@ class ShardMapConsensusTest {
     @Test
     void nodeThatIsRestoredAsTheOnlyVoterStoresNoMap() throws Exception {
         try (var group = new ShardMapGroup(directory, 4, 1)) {
-            group.startNodes(0, 1, 2, 3);
-            ShardMap first = group.readMap();
-            group.stopNodes(0);
-            group.backUpDisk(0);
-            group.startNodes(0);
-            group.getPeer(0)
-                    .compareAndSet(group.readMap().withNodes(group.getNodes()))
-                    .getOrThrow();
-            group.waitForVoters(0, 1, 2, 3);
-            group.stopNodes(0, 1, 2, 3);
+            ShardMap first = backUpFirstNodeAndGrow(group);
 
             group.restoreDisk(0);
             group.startNodes(0);
@@ -72,6 +64,39 @@ class ShardMapConsensusTest {
             assertThat(restored.compareAndSet(first.withNodes(first.nodes()))).isInstanceOf(CallResult.Failure.class);
             assertThat(group.readMap().nodes()).hasSize(4);
         }
+    }
+
+    @Test
+    void restoredFirstNodeOfAnOperatorThatGrewUnderAnEarlierReleaseDoesNotLead() throws Exception {
+        try (var group = new ShardMapGroup(directory, 4, 1)) {
+            group.withdrawAnnouncement();
+            backUpFirstNodeAndGrow(group);
+
+            group.restoreDisk(0);
+            group.startNodes(0);
+            waitForLeadershipOrReason(group.getPeer(0), "waits for the announced nodes");
+
+            boolean isLeading = group.findLeader().isPresent();
+            expectFailure(
+                    "the restored first node of an operator that grew before 0.4.0 votes twice",
+                    () -> assertThat(isLeading).isFalse());
+        }
+    }
+
+    /** Returns the map in the backup. All nodes are stopped. */
+    private static ShardMap backUpFirstNodeAndGrow(ShardMapGroup group) throws Exception {
+        group.startNodes(0, 1, 2, 3);
+        ShardMap first = group.readMap();
+        group.stopNodes(0);
+        group.backUpDisk(0);
+        group.startNodes(0);
+        group.getPeer(0)
+                .compareAndSet(group.readMap().withNodes(group.getNodes()))
+                .getOrThrow();
+        group.waitForVoters(0, 1, 2, 3);
+        group.stopNodes(0, 1, 2, 3);
+
+        return first;
     }
 
     private static void waitForLeadershipOrReason(ShardMapGroup.Peer peer, String reason) throws Exception {

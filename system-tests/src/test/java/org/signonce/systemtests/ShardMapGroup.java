@@ -65,6 +65,7 @@ final class ShardMapGroup implements AutoCloseable {
 
     private final ProductionEnvironment announcer;
     private final Endpoint announcementSource;
+    private volatile boolean isAnnounced = true;
 
     ShardMapGroup(Path directory, int nodeCount) throws IOException {
         this(directory, nodeCount, nodeCount);
@@ -100,7 +101,7 @@ final class ShardMapGroup implements AutoCloseable {
                 .getNetwork()
                 .register(
                         AccessMethods.GET_ANNOUNCEMENTS,
-                        (_, _, responder) -> responder.respond(List.of(announcement))));
+                        (_, _, responder) -> responder.respond(isAnnounced ? List.of(announcement) : List.of())));
         announcementSource = new Endpoint(ORGANIZATION, "127.0.0.1", announcer.listen("127.0.0.1", 0));
     }
 
@@ -125,7 +126,7 @@ final class ShardMapGroup implements AutoCloseable {
                     node,
                     getDataDirectory(index),
                     SETTINGS,
-                    List.of(List.of(announcementSource))));
+                    List.of(announcementSource)));
             environment.runOnLoop(() -> {
                 store.subscribe(map -> learnedVersion.set(map.version()));
                 store.start();
@@ -141,6 +142,10 @@ final class ShardMapGroup implements AutoCloseable {
             peer.store().close();
             peer.environment().close();
         }
+    }
+
+    void withdrawAnnouncement() {
+        isAnnounced = false;
     }
 
     List<NodeEntry> getNodes() {

@@ -15,7 +15,6 @@ final class ClientQuotas {
     private final RequestBudget anonymousBudget;
     private final RequestBudget authenticatedBudget;
     private final Map<@Nullable String, EvictionOrder<RequestBudget.Account>> accountsByOrganization = new HashMap<>();
-    private final Map<RequestBudget.Account, Runnable> evictionCallbacks = new HashMap<>();
 
     ClientQuotas(@Nullable String ownOrganization, long budgetBytes) {
         this.ownOrganization = ownOrganization;
@@ -31,15 +30,12 @@ final class ClientQuotas {
         EvictionOrder<RequestBudget.Account> accounts = getAccounts(caller);
         int limit = caller.isAnonymous() ? MAX_ANONYMOUS_CONNECTIONS : MAX_CONNECTIONS_PER_ORGANIZATION;
         if (accounts.getSize() >= limit) {
-            RequestBudget.Account evicted = accounts.evictConnection();
-            evicted.close();
-            Objects.requireNonNull(evictionCallbacks.remove(evicted)).run();
+            accounts.evictConnection().evict();
         }
         RequestBudget.Account account = caller.isAnonymous()
-                ? anonymousBudget.openAccount(false)
-                : authenticatedBudget.openAccount(Objects.equals(ownOrganization, caller.organization()));
+                ? anonymousBudget.openAccount(false, onEvicted)
+                : authenticatedBudget.openAccount(Objects.equals(ownOrganization, caller.organization()), onEvicted);
         accounts.addConnection(account, caller.addressPrefix());
-        evictionCallbacks.put(account, onEvicted);
         return account;
     }
 
@@ -51,7 +47,6 @@ final class ClientQuotas {
     synchronized void closeAccount(Caller caller, RequestBudget.Account account) {
         account.close();
         getAccounts(caller).removeConnection(account);
-        evictionCallbacks.remove(account);
     }
 
     private EvictionOrder<RequestBudget.Account> getAccounts(Caller caller) {

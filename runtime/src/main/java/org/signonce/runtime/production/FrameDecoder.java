@@ -50,6 +50,12 @@ final class FrameDecoder {
         return header != null || headerBytes.isReadable() ? frameCount : -1;
     }
 
+    /** Frees the buffer of a partial frame, and discards all further input. */
+    void discardInput() {
+        isFailed = true;
+        body = null;
+    }
+
     private void readHeader(ByteBuf input) {
         headerBytes.writeBytes(input, Math.min(input.readableBytes(), headerBytes.writableBytes()));
         if (headerBytes.isWritable()) {

@@ -50,7 +50,10 @@ final class ServerConnection extends FramedConnection {
     }
 
     private void handleEviction() {
-        handleStreamError(ErrorCode.OVERLOADED, "the server has too many connections, and this one was idle longest");
+        decoder.discardInput();
+        handleStreamError(
+                ErrorCode.OVERLOADED,
+                "the server has too many connections or unanswered requests, and this one was idle longest or held the most");
     }
 
     @Override

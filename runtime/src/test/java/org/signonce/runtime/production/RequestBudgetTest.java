@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.signonce.runtime.rpc.Caller;
@@ -13,22 +15,22 @@ class RequestBudgetTest {
 
     @Test
     void shouldLeaveAnEqualShareAfterOneConnectionUsedTheBudget() {
-        assertThat(reserveAll(budget.openAccount(false))).isEqualTo(10);
-        assertThat(reserveAll(budget.openAccount(false))).isEqualTo(5);
+        assertThat(reserveAll(budget.openAccount(false, () -> {}))).isEqualTo(10);
+        assertThat(reserveAll(budget.openAccount(false, () -> {}))).isEqualTo(5);
     }
 
     @Test
     void shouldReturnTheReservationsOfAClosedConnectionOnce() {
-        RequestBudget.Account account = budget.openAccount(false);
+        RequestBudget.Account account = budget.openAccount(false, () -> {});
         reserveAll(account);
         account.close();
         account.release(0);
-        assertThat(reserveAll(budget.openAccount(false))).isEqualTo(10);
+        assertThat(reserveAll(budget.openAccount(false, () -> {}))).isEqualTo(10);
     }
 
     @Test
     void shouldApplyOnlyTheConnectionLimitToATrustedConnection() {
-        assertThat(reserveAll(budget.openAccount(true)))
+        assertThat(reserveAll(budget.openAccount(true, () -> {})))
                 .isEqualTo(RequestBudget.MAX_CONNECTION_BYTES / RequestBudget.REQUEST_OVERHEAD_BYTES);
     }
 
@@ -81,15 +83,19 @@ class RequestBudgetTest {
     void shouldBoundTheSharesOfConnectionsThatOpenOneAfterAnother() {
         long sharedBytes = 32 << 20;
         RequestBudget largeBudget = new RequestBudget(sharedBytes);
-        long reservedBytes = 0;
+        var heldBytes = new AtomicLong();
+        var openCount = new AtomicInteger();
 
-        for (int count = 1; count <= 4_000; count++) {
-            long bodyBytes = sharedBytes / count - RequestBudget.REQUEST_OVERHEAD_BYTES;
-            reservedBytes += largeBudget.openAccount(false).tryReserve(bodyBytes) ? bodyBytes : 0;
+        for (int count = 0; count < 4_000; count++) {
+            long bodyBytes = sharedBytes / openCount.incrementAndGet() - RequestBudget.REQUEST_OVERHEAD_BYTES;
+            RequestBudget.Account account = largeBudget.openAccount(false, () -> {
+                heldBytes.addAndGet(-bodyBytes);
+                openCount.decrementAndGet();
+            });
+
+            assertThat(account.tryReserve(bodyBytes)).isTrue();
+            assertThat(heldBytes.addAndGet(bodyBytes)).isLessThanOrEqualTo(2 * sharedBytes);
         }
-
-        assertThat(reservedBytes).isLessThanOrEqualTo(2 * sharedBytes);
-        assertThat(largeBudget.openAccount(false).tryReserve(1_000)).isTrue();
     }
 
     private static int reserveAll(RequestBudget.Account account) {

@@ -1,12 +1,14 @@
 package org.signonce.simulator.guarantor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 
@@ -20,9 +22,25 @@ class OwnerIsolationTest extends OperatorFixture {
         List<Payment> taps = createPayments(lock, 22, 280);
         assertVoted(taps);
 
-        simulation.runFor(Duration.ofSeconds(120));
+        simulation.runFor(Duration.ofMinutes(2));
 
         assertVoted(taps);
+    }
+
+    /** The cheater can get most coins of each record back through the other operators. */
+    @Test
+    void spendsOfLargerAmountsDoNotDisplaceTheRecordsOfAnotherOwner() {
+        simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.GET_SPENT_RANGES));
+        assertVoted(createPayments(payments.createLock(), 100, 1_000));
+        List<Payment> taps = createPayments(lock, 18, 280);
+        assertVoted(taps);
+        simulation.runFor(Duration.ofMinutes(2));
+
+        List<VoteOutcome> outcomes = requestVotes(taps);
+
+        expectFailure(
+                "a cheater can displace other owners' unsettled records",
+                () -> assertThat(outcomes).hasOnlyElementsOfType(VoteOutcome.Voted.class));
     }
 
     @Test
@@ -35,7 +53,7 @@ class OwnerIsolationTest extends OperatorFixture {
         assertVoted(batch);
         operator.closeLock(lock);
 
-        simulation.runFor(Duration.ofSeconds(120));
+        simulation.runFor(Duration.ofMinutes(2));
 
         assertThat(operator.getNode("n0").getStatus()).containsEntry("closed_lock_count", 1L);
     }

@@ -1,0 +1,12 @@
+# What the fixes of 0.4.0 cost at 20,000 transfers/s
+
+`./signonce bench --workload workloads/gates.json --rate 20000 --seed 810441`, on one otherwise idle 32-core AMD EPYC VM, alternating 0.3.0 with the commit
+"Keep two locks with one ID prefix from getting a second vote". That commit has most of the servers' fixes, and not the terminals' second fsync.
+
+| Run | Success, 0.3.0 / fixed | p99 in ms | CPU per transfer in µs | Bytes written per transfer |
+|---|---|---|---|---|
+| 1 | 1.0 / 1.0 | 88.6 / 91.6 | 545 / 541 | 3,846 / 3,995 |
+| 2 | 1.0 / 1.0 | 87.6 / 89.1 | 527 / 556 | 3,816 / 3,927 |
+| 3 | 0.999999 / 1.0 | 101.4 / 87.0 | 582 / 534 | 3,800 / 3,963 |
+
+No run had a violation or an unsettled transfer. Latency and CPU differ by less than the spread of either side. Gateways and guarantors write 5 to 6% more.
