@@ -10,6 +10,7 @@ nodes, and without `--force` also among the running ones. The old refusal advise
 outages that end when stopped nodes return. The leader may be the stolen node, and must not be able to block its own revocation: `--accept-total-loss` skips the guard.
 Commands that change one cluster directory exclude each other, so two revocations cannot pass the guard together.
 
-**Cost.** `revoke` waits up to 15 s for a leader or a running failover. Commands in two copies of the directory do not exclude each other.
+**Cost.** `revoke` waits up to 15 s for a leader or a running failover. Commands in two copies of the directory share no lock.
+Each announces only the revocations that it has checked, and exits with 3 if the other has replaced its announcement. That race has no deterministic test.
 
 **Tests.** `RevocationGuardTest`, and `RepeatedCommandTest` on processes.

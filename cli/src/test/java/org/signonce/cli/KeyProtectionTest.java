@@ -2,6 +2,7 @@ package org.signonce.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.cli.CommandOutcome.runCommand;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -107,6 +108,21 @@ class KeyProtectionTest {
 
         assertThat(keyNames).map(name -> createAccount(restored.resolve(name))).isEqualTo(accounts);
         assertThat(restored.resolve("nodes/operator-0-0/data")).doesNotExist();
+    }
+
+    @Test
+    void offlineRevocationRefusesAKeyOfNoMerchant() {
+        CommandOutcome outcome = runCommand(
+                "merchant",
+                "revoke-key",
+                "--merchant",
+                createAccount(directory.resolve("other.key")),
+                "--token-secret",
+                cluster.resolve("organizations/acquirer/token.secret"));
+
+        expectFailure(
+                "revoke-key with --token-secret checks neither the merchant nor the list",
+                () -> assertThat(outcome.exitCode()).isNotZero());
     }
 
     @Test

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cli.common.CommandException;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.TextTable;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
@@ -180,8 +182,18 @@ public final class CertificateCommand {
         var _ = deployment.getOperatorNode(options.getOperatorName(deployment), name);
         OperatorStatus status = findStatus(options, deployment);
         try (AdminSession session = options.openSession()) {
-            guard.requireRemainingQuorum(name, new CertificateAdmin(session).listCertificates(), status);
-            new OperatorAnnouncer(session).revokeNodes(List.of(name));
+            List<CertificateAdmin.NodeCertificate> nodes = new CertificateAdmin(session).listCertificates();
+            guard.requireRemainingQuorum(name, nodes, status);
+            var announcer = new OperatorAnnouncer(session);
+            if (nodes.stream()
+                    .anyMatch(node ->
+                            !node.isRevoked() && announcer.getRevokedNames().contains(node.node()))) {
+                throw new CommandException(
+                        ExitCode.UNAVAILABLE,
+                        "command_running",
+                        "nothing was revoked, because another command has just revoked a node; repeat this one");
+            }
+            announcer.revokeNodes(List.of(name));
             options.output.printResult(
                     Map.of("revoked", name),
                     "Revoked %s. Now run 'signonce node replace %s --host HOST'.".formatted(name, name));

@@ -247,6 +247,11 @@ public final class OperatorAnnouncer {
                     .filter(announcement -> announcement.serial() >= serial)
                     .isEmpty()) {
                 outdated.add(node.toString());
+            } else if (!result.getOrThrow().orElseThrow().revokedNames().containsAll(revokedNames)) {
+                throw new CallFailedException(
+                        ErrorCode.UNAVAILABLE,
+                        "%s has a newer announcement without this one's revocations, from a command in another directory; repeat this command"
+                                .formatted(node));
             }
         });
         return outdated;
