@@ -17,6 +17,9 @@ end a half-done operation, and a wrong key does not end a resumed one. SIGKILL b
 `wallet pay` stores the signed payment before it submits it. The next run lets the terminal finish its reversals and asks the ledger. If the ledger
 does not know the spend, it was never sent or is in a gateway's outbox, and submitting it again is right in both cases.
 
+`node replace` waits until the new nodes are voters. The first version also waited where fewer than four nodes leave no spare, which an independent
+tester (a model) found; it now asks for another node at once (`ReplaceNodesCommandTest`).
+
 ## Every command that changes anything
 
 | Commands | A repetition |

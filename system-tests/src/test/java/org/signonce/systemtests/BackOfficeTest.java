@@ -1,9 +1,11 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -229,6 +232,19 @@ class BackOfficeTest {
         CLUSTER.getCluster().stopNodes(gateways);
         Files.deleteIfExists(TokenFiles.ofDirectory(deployment.getDataDirectory(gateways.get(1)))
                 .getRevocationFile());
+        CLUSTER.getCluster().startNode(gateways.get(1));
+        var isolatedStatus = new AtomicInteger();
+        waitUntil("the gateway answers", () -> {
+            try {
+                isolatedStatus.set(api.probeEvidenceStream(1, revoked));
+                return true;
+            } catch (IOException notListening) {
+                return false;
+            }
+        });
+        expectFailure(
+                "a gateway with a new disk and an outdated list accepts a revoked key until it reaches a peer",
+                () -> assertThat(isolatedStatus.get()).isNotEqualTo(200));
         CLUSTER.getCluster().startAll(_ -> {});
 
         assertThat(api.probeEvidenceStream(0, revoked)).isEqualTo(401);

@@ -105,7 +105,7 @@ final class ReplaceNodesCommand implements Callable<Integer> {
         // A drain does not wait for a new node that is down.
         admin.waitForStatus(
                 "the nodes %s to replace the shard map's voters".formatted(newNames),
-                current -> oldNames.stream().noneMatch(current::isVoter));
+                current -> !hasReplaceableVoter(current, oldNames));
         options.output.printProgress("Step 3 of 3: removing the old nodes");
         provisioner.removeNodes(oldNames);
         options.output.printResult(
@@ -116,5 +116,11 @@ final class ReplaceNodesCommand implements Callable<Integer> {
 
     private static boolean isUp(OperatorStatus status, String name) {
         return status.findNode(name).filter(OperatorStatus.Node::up).isPresent();
+    }
+
+    /** Without a spare node, running or not, waiting cannot help. The removal then asks for another node. */
+    static boolean hasReplaceableVoter(OperatorStatus status, List<String> oldNames) {
+        return oldNames.stream().anyMatch(status::isVoter)
+                && status.nodes().stream().anyMatch(node -> !node.draining() && !status.isVoter(node.nodeId()));
     }
 }
