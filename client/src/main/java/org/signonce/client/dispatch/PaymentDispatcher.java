@@ -31,6 +31,7 @@ public final class PaymentDispatcher {
 
     private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(600);
     private static final int RENEWALS_PER_TAP = 4;
+    private static final long ACCEPTANCE_VALIDITY_MILLIS = 1_000;
 
     private final Environment environment;
     private final GatewayRouter router;
@@ -40,6 +41,7 @@ public final class PaymentDispatcher {
     private final SequencedMap<GatewayLink, Call> unsentCalls = new LinkedHashMap<>();
     private long lastLatencyMillis;
     private long lastPartitionKey;
+    private long acceptanceExpiryMillis = Long.MIN_VALUE;
     private int remainingRenewalCount;
 
     /** One payment in flight. */
@@ -86,7 +88,9 @@ public final class PaymentDispatcher {
 
     /** Decides whether to take one more tap: not while no gateway answers, and in an overload only the advised share. */
     public boolean tryAdmitTap() {
-        if (!router.hasUsableGateway()) {
+        // Slow gateways whose hedges overtake each other can all count as silent, although they accept every payment.
+        boolean isAccepting = environment.getMonotonicMillis() < acceptanceExpiryMillis && !throttle.needsAdvice();
+        if (!router.hasUsableGateway() && !isAccepting) {
             return false;
         }
         if (throttle.needsAdvice()) {
@@ -266,6 +270,9 @@ public final class PaymentDispatcher {
             if (isLate) {
                 finishAtDeadline(dispatch);
             } else if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
+                if (outcome.isAccepted()) {
+                    acceptanceExpiryMillis = nowMillis + ACCEPTANCE_VALIDITY_MILLIS;
+                }
                 recordSilence(dispatch, dispatch.gateways.indexOf(link.endpoint));
                 dispatch.finish(outcome);
             } else {

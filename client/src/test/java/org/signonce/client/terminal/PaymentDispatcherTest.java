@@ -99,6 +99,19 @@ class PaymentDispatcherTest {
         assertThat(countAdmittedOfThousand()).isEqualTo(1_000);
     }
 
+    @Test
+    void admitsTapsOnceAGatewayAcceptsAlthoughAllProbesAreUnanswered() {
+        delayAllGateways(9_000);
+        dispatchPayment();
+        fixture.runMillis(4_500);
+        assertThat(dispatcher.tryAdmitTap()).isFalse();
+
+        delayAllGateways(0);
+        assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        assertThat(dispatcher.tryAdmitTap()).isTrue();
+    }
+
     private long countAdmittedOfThousand() {
         return IntStream.range(0, 1_000).filter(_ -> dispatcher.tryAdmitTap()).count();
     }

@@ -1,0 +1,7 @@
+# A terminal refused a tap while its gateways accepted others
+
+`RollingUpgradeTest` saw `hasCapacity` return false for under 60 ms on saturated cores, between accepted taps. The cause is inferred from the code:
+a gateway is marked down when a hedge overtakes it, and only a probe cleared that mark, so three slow gateways could mark each other in turn.
+
+Outside an overload, both SDKs now admit taps for a second after an acceptance. Letting an acceptance clear the mark failed:
+goodput at three times capacity fell below the limit of `FlowControlTest`. `PaymentDispatcherTest` shows it.
