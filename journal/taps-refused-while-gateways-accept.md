@@ -4,4 +4,5 @@
 a gateway is marked down when a hedge overtakes it, and only a probe cleared that mark, so three slow gateways could mark each other in turn.
 
 Outside an overload, both SDKs now admit taps for a second after an acceptance. Letting an acceptance clear the mark failed:
-goodput at three times capacity fell below the limit of `FlowControlTest`. `PaymentDispatcherTest` shows it.
+a success ratio in `FlowControlTest` fell to 0.9889, against its limit of 0.99.
+`PaymentDispatcherTest` shows the bug.
