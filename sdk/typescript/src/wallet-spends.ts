@@ -66,6 +66,20 @@ export class SpendSigner {
 
   selectInputs(amount: bigint): Selection[] {
     const { context } = this;
+    const selections = this.#findInputs(amount);
+    if (selections !== undefined) return selections;
+    throw new WalletError("insufficient_funds", describeShortage(context.getBalance(), context.listWaits(), amount));
+  }
+
+  maySelectExpiredLock(amount: bigint, timeMillis: bigint): boolean {
+    const minFallbackTimeMillis = this.context.computeMinFallbackTime(timeMillis);
+    return (this.#findInputs(amount) ?? []).some(
+      ({ provenLock }) => provenLock.lock.terms.fallbackTimeMillis <= minFallbackTimeMillis,
+    );
+  }
+
+  #findInputs(amount: bigint): Selection[] | undefined {
+    const { context } = this;
     const { clock, locks } = context.state;
     // If the wall clock has stepped forward, only the last ledger time finds the locks that are still spendable.
     for (const timeMillis of [clock.estimateTimeMillis(), clock.timeMillis]) {
@@ -73,7 +87,7 @@ export class SpendSigner {
       const selections = selectInputs(ranges, amount, context.state.getSummary().committeePenalties);
       if (selections !== undefined) return selections;
     }
-    throw new WalletError("insufficient_funds", describeShortage(context.getBalance(), context.listWaits(), amount));
+    return undefined;
   }
 
   /** Waits for the disk after `task` has left the queue, so that concurrent calls share a commit. */

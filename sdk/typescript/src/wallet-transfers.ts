@@ -21,7 +21,7 @@ import type { WalletContext } from "./wallet-context.js";
 import { WalletError } from "./wallet-error.js";
 import { reachesPayee } from "./wallet-refresh.js";
 import { createRequestKey, createReuseError, markAnswered, type RequestOptions } from "./wallet-requests.js";
-import { listSpendableRanges, type Selection } from "./wallet-selection.js";
+import type { Selection } from "./wallet-selection.js";
 import type { SpendSigner } from "./wallet-spends.js";
 import { getSpend } from "./wallet-state.js";
 
@@ -48,9 +48,7 @@ export class TransferSender {
     const select = () => this.spends.selectInputs(amount);
     const startTransfer = async () => {
       const [committees, timeMillis] = await context.readRecentCommittees();
-      const countRanges = (atMillis?: bigint) =>
-        listSpendableRanges(context.state.locks.entries, context.computeMinFallbackTime(atMillis)).length;
-      if (countRanges(timeMillis) < countRanges()) await this.synchronize();
+      if (this.spends.maySelectExpiredLock(amount, timeMillis)) await this.synchronize();
       const isSource = ({ id }: Committee) => select()[0]?.provenLock.lock.terms.committeeId === id;
       const terms = await context.createTerms(
         owner,

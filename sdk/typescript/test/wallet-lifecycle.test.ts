@@ -151,3 +151,15 @@ test("a transfer can pay at once in a wallet with more locks than a query can na
 
   expectFailure("locks beyond a wallet's first 4,096 get no signed proof", () => assert.equal(spendable, 1n));
 });
+
+test("a wallet sends from a newer lock when another expires while the ledger is unreachable", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context, 10n);
+  const fallbackTimeMillis = NETWORK.genesisTimeMillis + 2n * NETWORK.lockLifetimeMillis;
+  statuses.push(createLockStatus(wallet.publicKey, 1_000n, { fallbackTimeMillis }));
+  await wallet.synchronize();
+  transport.startGateways();
+  transport.sealBatches(31n * 24n * HOUR_BATCHES);
+  delete transport.handlers[GET_TIME];
+
+  assert.equal((await wallet.send(NETWORK.ledgerKey, 400n, { requestId: "order-1" })).kind, "accepted");
+});

@@ -20,6 +20,11 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
         return inputs;
     }
 
+    boolean canPayNow(long amount) {
+        long timeMillis = context.store().clock.estimateTimeMillis(context.environment());
+        return !InputSelector.selectInputs(listLocks(timeMillis), amount).isEmpty();
+    }
+
     /** Returns false if {@code amount} would be paid from a committee other than {@code committeeId}. */
     boolean needsNoOtherCommittee(long amount, int committeeId) {
         return findInputs(amount).stream()

@@ -70,7 +70,7 @@ final class TransferService {
         return repeatTransfer(payout, requestKey)
                 .orElseGet(() -> awaitCapacity()
                         .thenCompose(_ -> refresher.readRecentTime())
-                        .thenCompose(timeMillis -> store.hasExpiryBetween(store.clock.ledgerTimeMillis(), timeMillis)
+                        .thenCompose(timeMillis -> maySelectExpiredLock(amount, timeMillis)
                                 ? refresher.refresh().thenApply(_ -> timeMillis)
                                 : CompletableFuture.completedFuture(timeMillis))
                         .thenCompose(timeMillis -> finder.requireCommittee(
@@ -86,6 +86,12 @@ final class TransferService {
                                                     committeeId,
                                                     timeMillis));
                                         })))));
+    }
+
+    /** Inputs are selected by the estimated time, and by the last refresh's only if that leaves too little. */
+    private boolean maySelectExpiredLock(long amount, long timeMillis) {
+        return store.hasExpiryBetween(store.clock.ledgerTimeMillis(), timeMillis)
+                && (store.hasExpiryBetween(signer.estimateTimeMillis(), timeMillis) || !funds.canPayNow(amount));
     }
 
     private CompletableFuture<Void> awaitCapacity() {

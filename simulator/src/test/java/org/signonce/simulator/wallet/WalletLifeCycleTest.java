@@ -294,4 +294,22 @@ class WalletLifeCycleTest {
         }
         assertThat(device.wallet.getBalance().account()).isEqualTo(1_000);
     }
+
+    @Test
+    void sendsFromANewerLockWhenAnotherExpiresWhileTheLedgerIsUnreachable() {
+        Shop shop = new Shop(
+                1, NetworkScenario.createScripted(1, Behavior.HONEST, NetworkScenario.ACCEPT_MARGIN_MILLIS + 60_000));
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(10);
+        shop.simulation.runFor(Duration.ofSeconds(40));
+        device.fundLocks(1_000);
+        shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.source().equals(device.machine.getEndpoint())
+                        && message.destination().organization().equals("ledger"));
+        shop.simulation.runFor(Duration.ofSeconds(25));
+
+        assertThat(shop.await(device.wallet.send(shop.credential.merchant(), 400, "gift"))
+                        .isAccepted())
+                .isTrue();
+    }
 }
