@@ -4,8 +4,10 @@
 
 **Cause.** Without an archive the data directory grows for ever, and a failed write halts a node. Only gateways watched their free space.
 
-**Fix.** `DiskSpace` has two levels. At the first, a primary refuses everything but evidence and the gateways' submissions. At the second, a primary refuses those too and closes no batch, and a mirror refuses
+**Fix.** `DiskSpace` has two levels. At the first, a primary refuses the operations that no gateway submits. At the second, it refuses every submission and closes no batch, and a mirror refuses
 appends. Ledger time then stops, so no reclaim overtakes a certificate that waits in an outbox. Both end by themselves.
+
+**Failed attempt.** The first level at first refused all certificates but the gateways'. A tester (a model) showed that reclaims then overtook relayed and directly submitted ones.
 
 **Cost.** A ledger node needs 256 MiB and three times its snapshot free to take all work.
 

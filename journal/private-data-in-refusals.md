@@ -12,6 +12,9 @@
 Answering `voided` without storing it was rejected: the spend's status and the payee's events would show the difference. A log of an earlier release may hold a refused reversal of this kind, so a new command,
 `VoidOversizedSpend`, stores it.
 
+The first fix also answered gateways in this way. A tester (a model) showed that the reversal of an oversized tap then never became final, because no guarantor can mark it. A gateway has checked the owner's
+signature, so it gets `range_out_of_bounds` as before.
+
 **Cost.** A vote request that lacks a needed proof has its signature verified before it is refused. A caller that knows a lock's ID can still learn that it exists.
 
 **Tests.** `LockPrivacyTest`, `VotingTest.refusalOfAnUnsignedPaymentDoesNotShowWhetherItsLockHasPaid`.

@@ -11,6 +11,8 @@ Anyone who had seen the body of a payout that got `payout_id_reused` could send 
 
 - A gateway stores a payout's refusal in the note that would have held its digest. The first text of a note stays, so concurrent copies agree.
 - The ledger runs a new transfer with the nonce of such a note only in a submission whose transfers have that digest. This also covers the notes that 0.3.0 stored.
+- A payout with an invalid ID or row stores a second kind of note, which holds its transfers back until a corrected list with that ID is accepted. A tester (a model) found that the first fix had missed this.
+  A body whose `payout_id` cannot be parsed at all stores nothing.
 - The command `RecordRefusals` stores the refusals of refunds, of the issuer's operations and of changes of a reversal key.
 
 Both rules apply outside the commands of earlier releases, and no batch holds a refusal, so old logs replay unchanged and there is no new rules version.

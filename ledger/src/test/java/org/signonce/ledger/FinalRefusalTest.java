@@ -52,6 +52,21 @@ class FinalRefusalTest {
     }
 
     @Test
+    void transferOfAnInvalidPayoutRunsOnlyInItsAcceptedCorrection() {
+        List<SignedOperation> transfers = List.of(signTransfer(40));
+        ledger.apply(
+                new Operation.AddNote(merchant.getPublicKey(), PayoutTransfers.createInvalidSubject(NONCE), "invalid"),
+                reversalKey);
+        issueAndRestart();
+        assertThat(submitOperations(transfers)).isInstanceOf(CallResult.Failure.class);
+
+        addPayoutNote(PayoutTransfers.computeDigest(networkId, transfers));
+
+        assertThat(submitOperations(transfers).getOrThrow().getFirst().outcome())
+                .isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
     void transferOfARefusedPayoutNeverRuns() {
         addPayoutNote("refused");
         issueAndRestart();

@@ -39,6 +39,10 @@ class FullDiskTest {
                 .isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(ledger.submitAsAcquirer(accepted).outcome()).isEqualTo(Outcome.SETTLED);
 
+        assertThat(ledger.submit(ledger.certify(ledger.createSpend(lock, 10, 10, merchant)))
+                        .outcome())
+                .isEqualTo(Outcome.SETTLED);
+
         setCapacity(ledger.getPrimary(0), Long.MAX_VALUE);
         assertThat(ledger.submit(issue).outcome()).isEqualTo(Outcome.APPLIED);
     }

@@ -16,6 +16,7 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.Method;
@@ -48,6 +49,18 @@ class LockPrivacyTest {
         assertThat(reversal.outcome()).isEqualTo(Outcome.VOIDED);
         assertThat(ledger.getSpendStatus(spend).reversal()).isEqualTo(reversal);
         assertThat(ledger.submit(new Operation.Reverse(spend), stranger)).isEqualTo(reversal);
+    }
+
+    @Test
+    void gatewayLearnsThatAReversedSpendExceedsItsLock() {
+        SignedOperation reversal = ledger.client.signOperation(
+                new Operation.Reverse(
+                        ledger.createSpend(lock, 1000, 1, stranger).spend()),
+                stranger);
+
+        Decision decision = ledger.call(callback -> ledger.acquirerClient.submitOperation(reversal, callback));
+
+        assertThat(decision.outcome()).isEqualTo(Outcome.RANGE_OUT_OF_BOUNDS);
     }
 
     @Test

@@ -61,21 +61,34 @@ record PayoutHandler(
     }
 
     private Runnable prepareStep(ApiRequest request, Exchange exchange) {
+        Parameters body;
+        String payoutId;
         try {
-            Payout payout = parsePayout(request);
+            body = request.parseBody(List.of("payout_id", "transfers"));
+            payoutId = body.getText("payout_id");
+        } catch (ApiException exception) {
+            return () -> exchange.sendError(exception.getError());
+        }
+        PublicKey merchant = request.requireMerchant();
+        try {
+            Payout payout = parsePayout(merchant, payoutId, body);
             // The balance is read before the digest, which a concurrent copy of this request stores before it debits.
             return () -> ledger.getAccountDetails(
                     payout.note().account(),
                     AccountHandlers.forwardFailure(exchange, account -> startPayout(exchange, payout, account)));
         } catch (ApiException exception) {
-            return () -> exchange.sendError(exception.getError());
+            return () -> refuseInvalidPayout(exchange, merchant, payoutId, exception.getError());
         }
     }
 
-    private Payout parsePayout(ApiRequest request) {
-        PublicKey merchant = request.requireMerchant();
-        Parameters body = request.parseBody(List.of("payout_id", "transfers"));
-        String payoutId = body.getText("payout_id");
+    /** The request may hold valid transfers, which nobody may replay. A corrected list can still use {@code payoutId}. */
+    private void refuseInvalidPayout(Exchange exchange, PublicKey merchant, String payoutId, ApiError error) {
+        Hash subject = PayoutTransfers.createInvalidSubject(PayoutTransfers.computeNonce(networkId, payoutId));
+        notes.storeNote(
+                exchange, new Operation.AddNote(merchant, subject, "invalid"), error, () -> exchange.sendError(error));
+    }
+
+    private Payout parsePayout(PublicKey merchant, String payoutId, Parameters body) {
         long nonce = PayoutTransfers.computeNonce(networkId, payoutId);
         Map<PublicKey, SignedOperation> transfers = new LinkedHashMap<>();
         long totalAmount = 0;
@@ -112,7 +125,7 @@ record PayoutHandler(
         Consumer<List<String>> onDigest = stored -> {
             ApiError idError = MerchantIds.findError("payout_id", payout.id());
             if (stored.getFirst().isEmpty() && idError != null) {
-                exchange.sendError(idError);
+                refuseInvalidPayout(exchange, note.account(), payout.id(), idError);
             } else if (stored.getFirst().isEmpty()) {
                 decidePayout(exchange, payout, account);
             } else if (stored.getFirst().equals(note.text())) {

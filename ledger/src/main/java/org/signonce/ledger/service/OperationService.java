@@ -16,14 +16,18 @@ import org.signonce.runtime.rpc.CallResult;
 /** Runs verified operations, and the commands that complete their decisions before a receipt shows them. */
 record OperationService(Partition partition) {
     /** Fails as a whole, and changes nothing, if a transfer belongs to a refused payout. */
-    void runOperations(Command.RunOperations command, ReadSet readSet, Consumer<CallResult<List<Decision>>> callback) {
+    void runOperations(
+            Command.RunOperations command,
+            boolean isFromAcquirer,
+            ReadSet readSet,
+            Consumer<CallResult<List<Decision>>> callback) {
         partition.<CallResult<List<Decision>>>compute(
                 readSet,
                 () -> partition.getState().getRefusals().containsRefusedPayout(command.operations())
                         ? new CallResult.Failure<>(
                                 ErrorCode.FAILED_PRECONDITION,
                                 "a transfer has the nonce of a payout that was refused, or that has other transfers")
-                        : new CallResult.Success<>(decideOperations(command)),
+                        : new CallResult.Success<>(decideOperations(command, isFromAcquirer)),
                 CallResult.forwardFailure(callback, callback));
     }
 
@@ -61,10 +65,12 @@ record OperationService(Partition partition) {
         return decisions;
     }
 
-    private List<Decision> decideOperations(Command.RunOperations command) {
+    /** A gateway reverses only a spend that its owner has signed, so it may learn that the spend exceeds a lock. */
+    private List<Decision> decideOperations(Command.RunOperations command, boolean isFromAcquirer) {
         List<Decision> decisions = new ArrayList<>(partition.prefetchAndExecute(command));
         for (int index = 0; index < decisions.size(); index++) {
-            if (decisions.get(index).outcome() == Outcome.RANGE_OUT_OF_BOUNDS
+            if (!isFromAcquirer
+                    && decisions.get(index).outcome() == Outcome.RANGE_OUT_OF_BOUNDS
                     && command.operations().get(index).operation() instanceof Operation.Reverse reverse) {
                 decisions.set(
                         index,

@@ -144,8 +144,9 @@ public final class SubmissionService {
                 return;
             }
             boolean isFromAcquirer = acquirers.contains(caller.organization());
+            // Batches, and so reclaims, continue while the space is low, so no certificate may be refused then.
             if (!diskSpace.admitChange(
-                    isFromAcquirer || method.equals(LedgerMethods.SUBMIT_EVIDENCE)
+                    isFromAcquirer || !method.equals(LedgerMethods.SUBMIT_OPERATIONS)
                             ? DiskSpace.Level.EXHAUSTED
                             : DiskSpace.Level.LOW,
                     responder)) {
@@ -331,7 +332,8 @@ public final class SubmissionService {
                         isVersion2Scheduled() ? certificates.markFromAcquirer() : certificates,
                         readSet,
                         decisions -> callback.accept(new CallResult.Success<>(decisions)));
-            case Command.RunOperations operations -> operationService.runOperations(operations, readSet, callback);
+            case Command.RunOperations operations ->
+                operationService.runOperations(operations, submission.isFromAcquirer(), readSet, callback);
             default -> partition.loadAndExecute(command, readSet, callback);
         }
     }
