@@ -5,7 +5,7 @@ An independent tester (a model) compared reports and events with the requests th
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | A reversal was listed as a second refund | The last equal refund was never marked as matched | Each is marked | `BackOfficeTest` |
-| Rows lost their payment | The ledger cut a lookup to 4,096 events | The new `find_more_payments` continues it, 16 times at most, and then the lookup fails | `PaymentQueriesTest` |
+| Rows lost their payment | The ledger cut a lookup to 4,096 events, and its index to 4,096 blocks, which the first attempt missed | The new `find_more_payments` continues it, 16 times at most, and then the lookup fails | `PaymentQueriesTest` |
 | `merchant report` kept a truncated file | An HTTP/1.0 proxy ends a body without an error | The last row is required | `ReportCommandTest` |
 | A formula behind Unicode space was not escaped | `\s` is ASCII | The Unicode classes | `BackOfficeTest` |
 | `next_release_time` was too early after a key rotation | An extended reserve moves one batch at a time | The extension's end is reported | `ReturnBalanceTest` |

@@ -16,7 +16,6 @@ import org.signonce.client.ledger.PaymentFeed;
 import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.SignedSpend;
-import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PaymentEvent;
@@ -138,6 +137,7 @@ class PaymentQueriesTest {
                 .containsExactly("", "");
     }
 
+    /** Each refund is in a block of its own. */
     @Test
     void lookupContinuesAfterAFullAnswer() {
         SignedSpend paid = ledger.createSpend(ledger.fundLock(10_000), 0, 10_000, merchantKey);
@@ -146,7 +146,7 @@ class PaymentQueriesTest {
                 .mapToObj(nonce -> SignedOperation.sign(
                         ledger.keys.networkId, new Operation.Refund(paid.spend(), 1), nonce, merchantKey))
                 .toList();
-        ledger.<List<Decision>>call(callback -> ledger.client.submitOperations(refunds, callback));
+        refunds.forEach(ledger::submit);
 
         assertThat(findEvents(merchant, paid.id())).hasSize(1 + refunds.size()).doesNotHaveDuplicates();
     }

@@ -68,6 +68,10 @@ public final class PaymentIndex implements Closeable {
     private static final int MAX_RUN_BLOCKS = 65_536;
 
     private static final int MAX_RUN_BATCHES = 4096;
+
+    /** Bounds the memory of one lookup. */
+    private static final int MAX_MATCHING_BLOCKS = 32 * PaymentQuery.MAX_EVENTS;
+
     private static final PaymentEvent.Position START = PaymentEvent.Position.createStartOfBatch(1);
 
     private final StreamStore store;
@@ -193,6 +197,9 @@ public final class PaymentIndex implements Closeable {
                     payee == null ? HASH_MASK & ~PAYEE_MASK : HASH_MASK,
                     blocks);
         }
+        if (blocks.size() == MAX_MATCHING_BLOCKS) {
+            throw new IOException("the query matches at least %d blocks".formatted(MAX_MATCHING_BLOCKS));
+        }
         return List.copyOf(blocks);
     }
 
@@ -304,7 +311,7 @@ public final class PaymentIndex implements Closeable {
                 ByteBuffer fields = ByteBuffer.wrap(key).position(SortedKeys.PREFIX_BYTES);
                 for (long runId = fields.getLong(); fields.hasRemaining(); ) {
                     long entry = fields.getLong();
-                    if (((entry ^ hash) & mask) == 0 && blocks.size() < PaymentQuery.MAX_EVENTS) {
+                    if (((entry ^ hash) & mask) == 0 && blocks.size() < MAX_MATCHING_BLOCKS) {
                         blocks.add(readBlock(runId, entry));
                     }
                 }
@@ -313,7 +320,7 @@ public final class PaymentIndex implements Closeable {
         });
         for (int link = bucketLinks[getBucket(hash)]; link != 0; link = entryLinks.getInt(link - 1)) {
             long entry = idEntries.getLong(link - 1);
-            if (((entry ^ hash) & mask) == 0 && blocks.size() < PaymentQuery.MAX_EVENTS) {
+            if (((entry ^ hash) & mask) == 0 && blocks.size() < MAX_MATCHING_BLOCKS) {
                 blocks.add(getRunBlock(entry));
             }
         }
