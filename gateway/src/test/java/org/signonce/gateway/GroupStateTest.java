@@ -1,6 +1,7 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -211,6 +212,20 @@ class GroupStateTest {
                 .containsEntry("convicted_operators", List.of(operator.getPublicKey()));
 
         assertRestartBesideOlderPeersTakesPayments();
+    }
+
+    @Test
+    void secondSpendIsNotAcceptedBesidePeersThatCheckNoPaymentId() {
+        Payment payment = payer.signPayment();
+        fixture.gatewayMachines.getFirst().kill();
+        assertThat(fixture.submitPayment(1, fixture.createRequest(payment))).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertRestartBesideOlderPeersTakesPayments();
+
+        PaymentOutcome outcome = fixture.submitPayment(payer.signAgain(payment));
+
+        expectFailure(
+                "a half-upgraded group can accept a payment ID twice",
+                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
     }
 
     /** A gateway of 0.2.0 takes {@code UNKNOWN_METHOD} as a complete copy, and would report an empty disk as rebuilt. */

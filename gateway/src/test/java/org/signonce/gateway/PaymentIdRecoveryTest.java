@@ -113,6 +113,22 @@ class PaymentIdRecoveryTest {
         assertThat(submitAt(0, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
+    @Test
+    void oldDiskAcceptsNoSecondSpendOfAnUnsettledPaymentWhoseOtherHolderIsDown() {
+        SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
+        fixture.dropMethods("ledger.submit_certificates");
+        acceptWithoutThirdGateway();
+        fixture.gatewayMachines.get(1).replaceDisk(oldDisk);
+        IntStream.of(1, 2).forEach(fixture::startGateway);
+        fixture.runBatches(3);
+
+        PaymentOutcome outcome = submitAt(2, second);
+
+        expectFailure(
+                "a restored gateway lacks an unsettled payment ID while its other holder is down",
+                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
+    }
+
     private void acceptWithoutThirdGateway() {
         fixture.gatewayMachines.get(2).kill();
         assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);

@@ -1,10 +1,14 @@
 package org.signonce.gateway.payment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
 
 class AdmissionControlTest {
     private final AdmissionFixture fixture = new AdmissionFixture();
@@ -19,5 +23,24 @@ class AdmissionControlTest {
         admission.tryAdmit(arrival.request(), arrival.origin(), fixture.environment.getMonotonicMillis());
 
         assertThat(admission.getInFlightCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void constantWaitWithoutFailuresDoesNotThrottleReversals() {
+        GatewayCredential merchant = fixture.createMerchant();
+        for (int count = 0; count < 500; count++) {
+            AdmissionControl.Permit arrival = fixture.createPermit(merchant, 0, 300);
+            fixture.runMillis(20);
+            long nowMillis = fixture.environment.getMonotonicMillis();
+            AdmissionControl.Permit permit = admission.tryAdmit(arrival.request(), arrival.origin(), nowMillis);
+            admission.recordOutcome(permit, PaymentOutcome.ACCEPTED, nowMillis);
+            admission.release(permit, PaymentOutcome.ACCEPTED);
+        }
+
+        boolean isCongested = admission.isCongested();
+
+        expectFailure(
+                "a busy gateway throttles reversals although every payment succeeds",
+                () -> assertThat(isCongested).isFalse());
     }
 }
