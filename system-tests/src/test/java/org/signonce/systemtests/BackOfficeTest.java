@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -305,6 +306,30 @@ class BackOfficeTest {
             merchant.call("/v1/payouts", signPayout(CLUSTER, merchant.key, id, recipient, 5))
                     .requireSuccess();
         }
+    }
+
+    @Test
+    void transferOfAnUnparsedPayoutCannotBeReplayed() throws Exception {
+        NetworkId networkId = CLUSTER.getNetwork().parameters().networkId();
+        PublicKey recipient = ClusterExtension.generateKey().getPublicKey();
+        CLUSTER.issueFunds(merchant.key.getPublicKey(), 5);
+        Map<String, Object> body = new HashMap<>(signPayout(CLUSTER, merchant.key, "unparsed", recipient, 5));
+        body.put("memo", "a");
+        merchant.call("/v1/payouts", body).requireError(400, "invalid_parameter", "memo");
+        SignedOperation transfer = SignedOperation.sign(
+                networkId,
+                new Operation.Transfer(recipient, 5),
+                PayoutTransfers.computeNonce(networkId, "unparsed"),
+                merchant.key);
+        ProductionEnvironment proxy = CLUSTER.closeAfterTest(
+                ProductionEnvironment.builder("proxy", CLUSTER.getNetwork()).build());
+
+        CallResult<Decision> replay = proxy.await(
+                callback -> new LedgerClient(proxy, CLUSTER.getNetwork()).submitOperation(transfer, callback));
+
+        expectFailure(
+                "a payout body that does not parse stores no refusal",
+                () -> assertThat(replay).isInstanceOf(CallResult.Failure.class));
     }
 
     /** The report is larger than the sockets' buffers, so the gateway needs the ledger again after the client resumes. */

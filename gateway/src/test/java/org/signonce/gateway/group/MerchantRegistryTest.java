@@ -1,0 +1,67 @@
+package org.signonce.gateway.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.Simulation;
+
+class MerchantRegistryTest {
+    private static final Endpoint LEDGER = Endpoint.parse("ledger@ledger:1");
+
+    private final TestNetwork keys = new TestNetwork(1);
+    private final Simulation simulation = new Simulation(1, keys.networkId);
+    private final NetworkDirectory directory = new NetworkDirectory(
+            keys.parameters,
+            List.of(),
+            List.of(),
+            List.of(keys.committee),
+            List.of(new NetworkDirectory.LedgerPartition(LEDGER, null)),
+            List.of(),
+            List.of());
+    private final PublicKey merchant = keys.createKey().getPublicKey();
+    private final PublicKey currentKey = keys.createKey().getPublicKey();
+
+    @Test
+    void peerWithAnOutdatedReversalKeyUnregistersNoMerchant() {
+        simulation
+                .addMachine(LEDGER)
+                .boot()
+                .getNetwork()
+                .register(
+                        LedgerMethods.GET_ACCOUNT,
+                        (_, _, responder) -> responder.respond(new AccountStatus(0, 0, currentKey)));
+        MerchantRegistry current = createRegistry("current", currentKey);
+        MerchantRegistry outdated = createRegistry("outdated", keys.createKey().getPublicKey());
+        refreshAndShare(current, outdated);
+        assertThat(current.countRegisteredMerchants()).isEqualTo(1);
+
+        refreshAndShare(outdated, current);
+
+        expectFailure(
+                "a gateway with an outdated reversal key unregisters merchants at its peers",
+                () -> assertThat(current.countRegisteredMerchants()).isEqualTo(1));
+    }
+
+    private void refreshAndShare(MerchantRegistry sender, MerchantRegistry receiver) {
+        sender.refreshRegistration(merchant);
+        simulation.runFor(Duration.ofSeconds(1));
+        receiver.mergeRecords(sender.exportRecords());
+    }
+
+    private MerchantRegistry createRegistry(String name, PublicKey reversalKey) {
+        Environment environment = simulation.addClientMachine(name).boot();
+        return new MerchantRegistry(
+                environment, directory, new LedgerClient(environment, directory, Duration.ZERO), () -> reversalKey);
+    }
+}
