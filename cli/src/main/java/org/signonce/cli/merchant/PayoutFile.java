@@ -64,8 +64,7 @@ final class PayoutFile {
         }
         for (String name : List.of("recipient", "amount")) {
             if (header.stream()
-                            .filter(cell ->
-                                    cell.replaceAll("[^\\p{L}\\p{N}]", "").equals(name))
+                            .filter(cell -> cell.replaceAll("\\P{L}", "").equals(name))
                             .count()
                     > 1) {
                 throw createRowError(file, headerIndex, "several columns are named '%s'".formatted(name));

@@ -51,6 +51,7 @@ class PayoutFileTest {
                 "recipient,amo\u00ADunt,amount/$1,1250,7 | row 1: several columns are named",
                 "name,recipient,amount/\"A,$1,1250/B\",$2,200 | row 2: a quoted cell spans several lines",
                 "name,recipient,amount/A,$1,1250/\"B,$2,200 | row 3: a quotation mark is misplaced",
+                "recipient,amount,recipient 2,amount 2/$1,1250,$2,200 | row 1: several columns are named",
                 "recipient,amount,/$1,1,250 | row 2: the amount is followed by",
                 "recipient,amount/$1,1,250 | row 2: it has 3 cells",
                 "recipient,amount/$1,1\u00A0250 | row 2: amount must be",
