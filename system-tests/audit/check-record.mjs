@@ -123,7 +123,12 @@ const CORRUPTIONS = {
   listed_once: (events) => findMerchant(events).payments.push(findMerchant(events).payments[0]),
   debt_reported: (events) => findMerchant(events).settlement.refund_debt++,
   merchant_balance: (events) => findEvent(events, "withdrawal", ({ outcome }) => outcome === "applied").amount++,
-  report_reconciles: (events) => (findMerchant(events).reports[0] = findMerchant(events).reports[0].replace(/\n"?payment.*/, "")),
+  report_reconciles: (events) => {
+    const paymentRow = /\n"?payment.*/;
+    const { reports } = findEvent(events, "snapshot").merchants.find((merchant) => merchant.reports.some((report) => paymentRow.test(report)));
+    const index = reports.findIndex((report) => paymentRow.test(report));
+    reports[index] = reports[index].replace(paymentRow, "");
+  },
   shopper_holdings: (events) => findEvent(events, "snapshot").shoppers[0].holdings--,
   only_overlap_waits: (events) => {
     const [shopper] = findEvent(events, "snapshot").shoppers;
