@@ -283,7 +283,7 @@ export const registryCodec = METHODS.getRegistry.response;
 
 export type Funds = ReturnType<typeof METHODS.watchFunds.response.read>;
 export type Registry = ReturnType<typeof METHODS.getRegistry.response.read>;
-export type OperatorRecord = Registry["operators"][number];
+export type OperatorRecord = Registry["operators"][number] & Pick<Endpoint, "revokedNames">;
 
 export function sumIntervals(intervals: readonly Interval[]): bigint {
   return intervals.reduce((sum, { start, end }) => sum + end - start, 0n);
@@ -471,7 +471,7 @@ export class Ledger {
     return this.#call(this.#network.getRegistryPartition(), METHODS.getRegistry, undefined, 0, timeoutMillis);
   }
 
-  /** Returns the current addresses and CA of each operator that has changed them. */
+  /** Returns the current addresses, CA and revocations of each operator that has changed them. */
   async getAnnouncedOperators(timeoutMillis?: number): Promise<OperatorRecord[]> {
     const announcements = await this.#call(
       this.#network.getRegistryPartition(),
@@ -480,7 +480,7 @@ export class Ledger {
       0,
       timeoutMillis,
     );
-    return announcements.map(({ operator }) => operator);
+    return announcements.map(({ operator, revokedNames }) => ({ ...operator, revokedNames }));
   }
 
   close(): void {

@@ -35,13 +35,20 @@ export function computeKeyHash(networkId: Hex, key: Hex): bigint {
 
 /** Returns the server of `organization` at `host:port`, or `undefined` if `address` is malformed. */
 export function parseAddress(
-  { organization, caCertificate, attester }: Omit<Endpoint, "host" | "port">,
+  { organization, caCertificate, revokedNames, attester }: Omit<Endpoint, "host" | "port">,
   address: string,
 ): Endpoint | undefined {
   const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(address) ?? [];
   return host === undefined || Number(port) > 65_535
     ? undefined
-    : { organization, host, port: Number(port), caCertificate, ...(attester && { attester }) };
+    : {
+        organization,
+        host,
+        port: Number(port),
+        caCertificate,
+        ...(revokedNames && { revokedNames }),
+        ...(attester && { attester }),
+      };
 }
 
 function parseEndpoint(file: NetworkFile, text: string): Endpoint {

@@ -23,6 +23,8 @@ export type Endpoint = {
   host: string;
   port: number;
   caCertificate: string;
+  /** The common names of the certificates that the organization has revoked. */
+  revokedNames?: readonly string[];
   /** What identifies the node's responses when a gateway relays them. A gateway itself has none. */
   attester?: { key: Hex; partitionIndex: number };
 };

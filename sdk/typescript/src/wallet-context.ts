@@ -127,8 +127,10 @@ export class WalletContext {
       ledger.getAnnouncedOperators(timeoutMillis),
     ]);
     const registry = { ...listed, operators: [...listed.operators, ...announced] };
+    const revocations = announced.flatMap(({ key, revokedNames = [] }) => state.revocations.update(key, revokedNames));
     const committees = this.#applyRegistry(registry);
     await state.write([
+      ...revocations,
       ...state.registries.update(REGISTRY_KEY, registry),
       ...state.updateSummary({ committeePenalties: committees.computePenalties() }),
     ]);
@@ -136,7 +138,12 @@ export class WalletContext {
   }
 
   #applyRegistry(registry: Registry): Committees {
-    this.#guarantors.updateOperators(registry.operators);
+    this.#guarantors.updateOperators(
+      registry.operators.map((operator) => ({
+        ...operator,
+        revokedNames: this.state.revocations.entries.get(operator.key),
+      })),
+    );
     this.knownCommittees = registry.committees;
     return new Committees(registry, this.#guarantors);
   }

@@ -9,6 +9,7 @@ import {
   list,
   optional,
   prefixed,
+  string,
   struct,
   transform,
   varint,
@@ -148,6 +149,8 @@ export class WalletState {
     readonly refundScans: Table<boolean>,
     /** The registry that was read last, with the announced operators. */
     readonly registries: Table<Registry>,
+    /** By operator key, the names of its revoked certificates. */
+    readonly revocations: Table<readonly string[]>,
     readonly history: History,
     readonly clock: LedgerClock,
     private readonly summaries: Table<Summary>,
@@ -168,6 +171,7 @@ export class WalletState {
       await Table.load(store, "return-lock/", prefixed(1, varint)),
       await Table.load(store, "refund-scan/", prefixed(1, bool)),
       await Table.load(store, "registry/", prefixed(1, registryCodec)),
+      await Table.load(store, "revoked/", prefixed(1, list(string))),
       await History.load(store),
       await LedgerClock.load(store),
       await Table.load(store, "balance/", prefixed(1, summaryCodec)),

@@ -15,6 +15,7 @@ import {
   createWallet,
   EMPTY_ACCOUNT,
   GET_ACCOUNT_DETAILS,
+  GET_ANNOUNCEMENTS,
   GET_REGISTRY,
   GET_TIME,
   MockNetwork,
@@ -162,4 +163,33 @@ test("a wallet sends from a newer lock when another expires while the ledger is 
   delete transport.handlers[GET_TIME];
 
   assert.equal((await wallet.send(NETWORK.ledgerKey, 400n, { requestId: "order-1" })).kind, "accepted");
+});
+
+test("each call to an operator names its revoked certificates, also after a restart without the ledger", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  transport.retiredIds.push(0);
+  transport.migrationEndKeyHash = 0n;
+  const operator = {
+    key: NETWORK.operators[7]?.key,
+    organization: "announced",
+    caCertificate: "unused",
+    seedAddresses: ["127.0.0.1:107"],
+  };
+  transport.handlers[GET_ANNOUNCEMENTS] = () => [
+    { serial: 1n, operator, revokedNames: ["node-0"], signature: "00".repeat(64) },
+  ];
+  await wallet.synchronize();
+  delete transport.handlers[GET_ANNOUNCEMENTS];
+  const call = context.mock.method(transport, "call");
+
+  await (await openAfterCrash()).send(NETWORK.ledgerKey, 400n, { requestId: "order-1" });
+
+  const endpoints = call.mock.calls
+    .map(({ arguments: [endpoint] }) => endpoint)
+    .filter(({ organization }) => organization === "announced");
+  assert.deepEqual(
+    endpoints.map(({ revokedNames }) => revokedNames),
+    [["node-0"], ["node-0"]],
+  );
 });

@@ -26,6 +26,8 @@ export class TlsTransport implements Transport {
     if (this.#isClosed) throw new CallError("FAILED_PRECONDITION", "the client is closed");
     const name = formatEndpoint(endpoint);
     let connection = this.#connections.get(name);
+    if (connection?.hasOtherTrust(endpoint))
+      connection.close("the organization has changed its CA or revoked a certificate");
     if (connection === undefined || connection.isClosed) {
       connection = new Connection(endpoint, name);
       this.#connections.set(name, connection);
@@ -53,16 +55,20 @@ class Connection {
   #pingTimer: NodeJS.Timeout | undefined;
 
   constructor(
-    { host, port, caCertificate }: Endpoint,
+    readonly endpoint: Endpoint,
     readonly name: string,
   ) {
+    const { host, port, caCertificate, revokedNames = [] } = endpoint;
     // The organization's CA identifies the server. The certificate chain is verified; only the host name is not.
     this.#socket = connect({
       host,
       port,
       ca: caCertificate,
       minVersion: "TLSv1.3",
-      checkServerIdentity: () => undefined,
+      checkServerIdentity: (_, { subject }) =>
+        revokedNames.includes(String(subject?.CN))
+          ? new Error(`the certificate of ${subject.CN} is revoked`)
+          : undefined,
     });
     this.#socket.setNoDelay(true).unref();
     this.#socket.on("error", (error) => this.close(error.message));
@@ -74,6 +80,13 @@ class Connection {
         this.close(String(error));
       }
     });
+  }
+
+  hasOtherTrust({ caCertificate, revokedNames = [] }: Endpoint): boolean {
+    return (
+      caCertificate !== this.endpoint.caCertificate ||
+      revokedNames.some((name) => !this.endpoint.revokedNames?.includes(name))
+    );
   }
 
   get isIdle(): boolean {

@@ -16,6 +16,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.access.AnnouncementTable;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -55,6 +56,10 @@ final class CommitteePoller {
                 .fetchAnnouncements(
                         directory.ledgerPartitions().get(partition).primary(), () -> fetched.complete(null));
         return fetched;
+    }
+
+    AnnouncementTable getAnnouncements() {
+        return guarantors.getAnnouncements();
     }
 
     void addOperators(Registry registry) {

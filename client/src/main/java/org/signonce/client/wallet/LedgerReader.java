@@ -45,8 +45,10 @@ final class LedgerReader {
         this.poller = poller;
         this.watcher = watcher;
         this.answers = answers;
-        this.registrySnapshot = new RegistrySnapshot(environment.getStorage(), state.networkId);
-        registrySnapshot.findRegistry().ifPresent(registry -> applyRegistry(new RegistryDetails(registry, List.of())));
+        this.registrySnapshot = new RegistrySnapshot(environment.getStorage(), poller.getAnnouncements());
+        registrySnapshot
+                .restoreRegistry(state.networkId)
+                .ifPresent(registry -> applyRegistry(new RegistryDetails(registry, List.of())));
     }
 
     /** Reads the time first, so that the locks are at least as new as the time by which maintenance judges them. */

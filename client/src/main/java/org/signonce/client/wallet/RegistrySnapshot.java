@@ -2,47 +2,58 @@ package org.signonce.client.wallet;
 
 import java.util.Arrays;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.access.AnnouncementTable;
 import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.Storage;
 
-/** The registry that a wallet read last, by which it chooses committees and verifies certificates while the ledger is down. */
+/**
+ * The registry and the operators' announcements that a wallet read last, by which it chooses committees, verifies certificates and
+ * refuses revoked nodes while the ledger is down.
+ */
 final class RegistrySnapshot {
     private static final String SNAPSHOT_NAME = "registry";
     private static final int VERSION = 1;
 
     private final Storage storage;
-    private @Nullable Registry registry;
+    private final AnnouncementTable announcements;
+    private byte[] savedBytes = new byte[0];
 
-    RegistrySnapshot(Storage storage, NetworkId networkId) {
+    RegistrySnapshot(Storage storage, AnnouncementTable announcements) {
         this.storage = storage;
+        this.announcements = announcements;
+    }
+
+    /** Adopts the stored announcements, and returns the stored registry. */
+    Optional<Registry> restoreRegistry(NetworkId networkId) {
         try {
-            registry = storage.readSnapshot(SNAPSHOT_NAME)
-                    .map(bytes -> {
-                        ByteReader reader = new ByteReader(networkId, bytes);
-                        reader.expectVersion("registry snapshot", VERSION);
-                        return reader.readFully(Registry::readFrom);
-                    })
-                    .orElse(null);
+            return storage.readSnapshot(SNAPSHOT_NAME).map(bytes -> {
+                savedBytes = bytes;
+                ByteReader reader = new ByteReader(networkId, bytes);
+                reader.expectVersion("registry snapshot", VERSION);
+                announcements.mergeAnnouncements(
+                        reader.readList("announcement count", Integer.MAX_VALUE, OperatorAnnouncement::readFrom));
+                return reader.readFully(Registry::readFrom);
+            });
         } catch (CorruptDataException _) {
             // The next refresh replaces it.
+            return Optional.empty();
         }
     }
 
-    Optional<Registry> findRegistry() {
-        return Optional.ofNullable(registry);
-    }
-
-    void saveRegistry(Registry current) {
-        if (registry == null || !Arrays.equals(registry.encode(), current.encode())) {
-            storage.writeSnapshotBlocking(
-                    SNAPSHOT_NAME,
-                    new ByteWriter().writeByte(VERSION).write(current).toByteArray());
-            registry = current;
+    void saveRegistry(Registry registry) {
+        byte[] bytes = new ByteWriter()
+                .writeByte(VERSION)
+                .writeList(announcements.listAnnouncements())
+                .write(registry)
+                .toByteArray();
+        if (!Arrays.equals(bytes, savedBytes)) {
+            storage.writeSnapshotBlocking(SNAPSHOT_NAME, bytes);
+            savedBytes = bytes;
         }
     }
 }

@@ -63,7 +63,7 @@ public final class AnnouncementTable {
                 });
     }
 
-    List<OperatorAnnouncement> listAnnouncements() {
+    public List<OperatorAnnouncement> listAnnouncements() {
         return List.copyOf(announcementsByOrganization.values());
     }
 
@@ -77,7 +77,7 @@ public final class AnnouncementTable {
         return digest;
     }
 
-    void mergeAnnouncements(List<OperatorAnnouncement> announcements) {
+    public void mergeAnnouncements(List<OperatorAnnouncement> announcements) {
         for (OperatorAnnouncement announcement : announcements) {
             try {
                 mergeAnnouncement(announcement);

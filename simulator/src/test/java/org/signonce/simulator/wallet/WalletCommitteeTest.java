@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,11 +20,16 @@ import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.simulator.network.Testbed;
 
 /** The choice between two 5-of-7 committees: operators 0 to 6, and operators 1 to 7. */
@@ -76,6 +82,40 @@ class WalletCommitteeTest {
         Transfer transfer = shop.await(device.wallet.send(shop.credential.merchant(), 400, "gift"));
 
         assertThat(transfer.spend().getPayeeLock().committeeId()).isEqualTo(1);
+    }
+
+    /** The simulation has no certificates, so a changed address stands for the announcement's revocations. */
+    @Test
+    void remembersAnAnnouncementWhenItRestartsWithoutTheLedger() {
+        Shop.Device device = shop.createWallet(PREFERS_FIRST).fundLocks(1_000);
+        retireCommittee(0);
+        SigningKey votingKey = shop.testbed.operatorKeys.get(7);
+        var operator = new OperatorRecord(votingKey.getPublicKey(), "operator-7", "unused", List.of("moved:1"));
+        var announcement =
+                OperatorAnnouncement.sign(shop.testbed.networkId, 1, operator, List.of("operator-7-0"), votingKey);
+        for (Endpoint ledgerNode : shop.testbed.directory.listLedgerNodes()) {
+            shop.testbed
+                    .getMachine(ledgerNode)
+                    .getEnvironment()
+                    .getNetwork()
+                    .register(
+                            AccessMethods.GET_ANNOUNCEMENTS,
+                            (_, _, responder) -> responder.respond(List.of(announcement)));
+        }
+        shop.await(device.wallet.refresh());
+        shop.isolate("ledger");
+        device.restartAfterPowerLoss();
+        List<Endpoint> destinations = new ArrayList<>();
+        shop.simulation.getNetwork().addObserver(message -> {
+            if (message.source().equals(device.machine.getEndpoint())
+                    && message.destination().organization().equals("operator-7")) {
+                destinations.add(message.destination());
+            }
+        });
+
+        shop.await(device.wallet.send(shop.credential.merchant(), 400, "gift"));
+
+        assertThat(destinations).containsOnly(new Endpoint("operator-7", "moved", 1));
     }
 
     @Test
