@@ -12,8 +12,9 @@ A pair that got new disks during its upgrade from 0.2.0 turned private.
 - `PeerSynchronization`: until the peer has answered after a start, a ledger node is not ready, and refuses private reads, changes and polls with `UNAVAILABLE`.
 - A guarantor treats the network as private until a ledger node has answered. That also covers a lost `access-policy.snapshot`.
 - A ledger node without the method runs 0.2.0, so its answer means "public".
-- A serial is at least the wall time. An interrupted change can still reach other nodes and then be lost, and the next one must outrank it.
+- A serial has the wall time below its count of changes. An interrupted change can still reach other nodes and then be lost, and the next one must outrank it.
 
+The first attempt used the wall time alone. Two overlapping commands then both succeeded and one change was lost, as a tester (a model) showed.
 Moving both into the log was rejected: a rule of the ledger would change, and a revocation would wait for a batch.
 
 ## Cost

@@ -133,12 +133,8 @@ public final class OperatorAnnouncer {
 
     /** The operator's nodes do not answer a new CA, and may hold announcements that the ledger never stored. */
     OperatorAnnouncement signResetAnnouncement() {
-        serial = computeNextSerial() + Serials.MAX_STEP / 2;
+        serial = Serials.skipUnstoredSerials(serial);
         return signAnnouncement();
-    }
-
-    private long computeNextSerial() {
-        return Serials.computeNextSerial(serial, session.environment.getWallMillis());
     }
 
     private OperatorAnnouncement signAnnouncement() {
@@ -148,7 +144,7 @@ public final class OperatorAnnouncer {
                 .toList();
         var operator = new OperatorRecord(
                 votingKey.getPublicKey(), session.organization, session.keys.readCaCertificates(), addresses);
-        serial = computeNextSerial();
+        serial = Serials.computeNextSerial(serial, session.environment.getWallMillis());
         return OperatorAnnouncement.sign(
                 session.directory.parameters().networkId(), serial, operator, List.copyOf(revokedNames), votingKey);
     }

@@ -31,6 +31,7 @@ import org.signonce.runtime.access.AccessPolicyReplica;
 import org.signonce.runtime.access.AccessReplicas;
 import org.signonce.runtime.access.LedgerFacts;
 import org.signonce.runtime.access.QuerySigner;
+import org.signonce.runtime.access.Serials;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
@@ -127,6 +128,23 @@ class AccessReplicasTest {
         startWithNewDisk(primary);
 
         assertThat(readAnonymously(primary)).isEqualTo("served");
+    }
+
+    @Test
+    void refusesAChangeWhoseWriterHasNotReadTheLastOne() {
+        long firstSerial = Serials.computeNextSerial(1, 1_000);
+        long secondSerial = Serials.computeNextSerial(1, 2_000);
+        callAsIssuer(
+                        primary,
+                        AccessMethods.SET_ACCESS_POLICY,
+                        new AccessPolicy(firstSerial, true, List.of(), List.of()))
+                .getOrThrow();
+
+        var concurrent = new AccessPolicy(secondSerial, false, List.of(), List.of());
+
+        assertThat(secondSerial).isGreaterThan(firstSerial);
+        assertThat(describeResult(callAsIssuer(primary, AccessMethods.SET_ACCESS_POLICY, concurrent)))
+                .isEqualTo("FAILED_PRECONDITION");
     }
 
     @Test

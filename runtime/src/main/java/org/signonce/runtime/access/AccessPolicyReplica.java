@@ -109,7 +109,9 @@ public final class AccessPolicyReplica implements AccessState {
     }
 
     private void handleChange(AccessPolicy next, Responder<Empty> responder) {
-        mergePolicy(next);
+        if (!Serials.isConcurrent(policy.serial(), next.serial())) {
+            mergePolicy(next);
+        }
         if (policy.equals(next)) {
             responder.respond(Empty.INSTANCE);
         } else {

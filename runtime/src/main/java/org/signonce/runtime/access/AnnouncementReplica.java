@@ -10,6 +10,7 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.runtime.storage.Storage;
@@ -76,8 +77,8 @@ public final class AnnouncementReplica {
 
     /** Takes new announcements from the operators of the network directory and of {@code facts}. */
     public void acceptAnnouncements(LedgerFacts facts) {
-        environment.getNetwork().register(AccessMethods.PUT_ANNOUNCEMENT, (_, next, responder) -> {
-            CallResult<Empty> result = putAnnouncement(facts, next);
+        environment.getNetwork().register(AccessMethods.PUT_ANNOUNCEMENT, (caller, next, responder) -> {
+            CallResult<Empty> result = putAnnouncement(facts, caller, next);
             if (result instanceof CallResult.Success && ledgerPeer != null) {
                 awaitMirror(ledgerPeer, next, responder, environment.getMonotonicMillis() + MIRROR_TIMEOUT_MILLIS);
             } else {
@@ -107,7 +108,7 @@ public final class AnnouncementReplica {
                 });
     }
 
-    private CallResult<Empty> putAnnouncement(LedgerFacts facts, OperatorAnnouncement next) {
+    private CallResult<Empty> putAnnouncement(LedgerFacts facts, Caller caller, OperatorAnnouncement next) {
         if (!facts.isRecovered()) {
             return new CallResult.Failure<>(
                     ErrorCode.UNAVAILABLE, "this node is a mirror, or its partition is recovering");
@@ -119,21 +120,27 @@ public final class AnnouncementReplica {
                     ErrorCode.NOT_FOUND,
                     "operator %s is not registered with this key".formatted(next.getOrganization()));
         }
-        long maxSerial = Serials.computeMaxSerial(table.getSerial(next.getOrganization()));
-        if (next.serial() > maxSerial) {
+        long currentSerial = table.getSerial(next.getOrganization());
+        if (Serials.isTooFarAhead(currentSerial, next.serial())) {
             return new CallResult.Failure<>(
                     ErrorCode.INVALID_ARGUMENT,
-                    "serial must be at most %d, got %d".formatted(maxSerial, next.serial()));
+                    "serial=%d is too far above the current %d".formatted(next.serial(), currentSerial));
+        }
+        // The issuer has no certificate. It publishes resets, which replace whatever came before.
+        if (!caller.isAnonymous() && Serials.isConcurrent(currentSerial, next.serial())) {
+            return describeConflict(currentSerial);
         }
         try {
             OperatorAnnouncement newest = table.mergeAnnouncement(next);
-            return newest.equals(next)
-                    ? new CallResult.Success<>(Empty.INSTANCE)
-                    : new CallResult.Failure<>(
-                            ErrorCode.FAILED_PRECONDITION,
-                            "another announcement has serial=%d; repeat the command".formatted(newest.serial()));
+            return newest.equals(next) ? new CallResult.Success<>(Empty.INSTANCE) : describeConflict(newest.serial());
         } catch (IllegalArgumentException exception) {
             return new CallResult.Failure<>(ErrorCode.INVALID_ARGUMENT, String.valueOf(exception.getMessage()));
         }
+    }
+
+    private static CallResult<Empty> describeConflict(long serial) {
+        return new CallResult.Failure<>(
+                ErrorCode.FAILED_PRECONDITION,
+                "another announcement has serial=%d; repeat the command".formatted(serial));
     }
 }
