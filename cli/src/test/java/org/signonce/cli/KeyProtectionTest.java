@@ -126,6 +126,28 @@ class KeyProtectionTest {
     }
 
     @Test
+    void revocationThatIsRepeatedWhileNoGatewayAnswersRevokesOneKey() throws IOException {
+        Object[] arguments = {
+            "merchant",
+            "revoke-key",
+            "--merchant",
+            createAccount(directory.resolve("merchant.key")),
+            "--cluster",
+            cluster
+        };
+        Path file = cluster.resolve("organizations/acquirer/revocations.json");
+        assertThat(runCommand(arguments).stderr()).contains("Repeat the command");
+        String firstContent = Files.readString(file);
+
+        runCommand(arguments);
+
+        String secondContent = Files.readString(file);
+        expectFailure(
+                "a repeated revoke-key also revokes the replacement key",
+                () -> assertThat(secondContent).isEqualTo(firstContent));
+    }
+
+    @Test
     void concurrentCommandsCreateOneKey() throws Exception {
         Path keyFile = directory.resolve("account.key");
 
