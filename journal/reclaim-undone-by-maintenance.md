@@ -8,6 +8,7 @@
 
 **Fix.** They skip the locks that the user has reclaimed.
 
-**Cost.** More than eight such locks cannot pay one amount together.
+**Cost.** More than eight such locks cannot pay one amount together, and they stay in a compromised committee. That is an open bug; a move that keeps the
+fallback time and the reclaim would fix it.
 
 **Tests.** `WalletLifeCycleTest.maintenanceNeitherRenewsNorMergesReclaimedLocks`, `wallet-lifecycle.test.ts`.

@@ -63,7 +63,7 @@ export class WalletContext {
     this.#releaseDelayMillis = options.releaseDelayMillis ?? 7_000;
     if (!(this.#releaseDelayMillis > 0))
       throw new RangeError(`releaseDelayMillis must be positive, got ${options.releaseDelayMillis}`);
-    this.knownCommittees = network.committees;
+    this.knownCommittees = (state.registries.entries.get(REGISTRY_KEY) ?? network).committees;
     this.#guarantors = new GuarantorClient(
       network,
       new KeyProofTransport(transport, network.networkId, signer, listLocks),

@@ -1,7 +1,7 @@
 import { encode, type Hex, varint } from "./codec.js";
 import { computeHash } from "./crypto.js";
 import { computeOperationId, type SignedOperation } from "./ledger.js";
-import type { Lock } from "./objects.js";
+import { computeLockId, type Lock } from "./objects.js";
 import type { Change } from "./store.js";
 import { WalletError } from "./wallet-error.js";
 import type { WalletState } from "./wallet-state.js";
@@ -35,7 +35,7 @@ export function createRequestKey({ requests }: WalletState, requestId: string | 
   // UTF-8 replaces every unpaired surrogate, so the store would not keep the ID.
   if (/\p{Surrogate}/u.test(requestId)) {
     throw new RangeError(
-      "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character",
+      "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character. If version 0.3.0 took this ID, that request may complete: repeat it with U+FFFD in place of the surrogate",
     );
   }
   return requestKey;
@@ -53,6 +53,17 @@ export function deleteAmountRequest(networkId: Hex, { requests }: WalletState, l
   return funding && computeFundedLock(networkId, funding).fundingId === lock.fundingId
     ? [requests.delete(requestKey)]
     : [];
+}
+
+/** Call this after a payment. Once maintenance has moved a funded lock's coins, any payment counts as one from that lock. */
+export function forgetUsedFundings(networkId: Hex, state: WalletState): Change[] {
+  return [...state.requests.entries.values()].flatMap(({ funding, answeredAtMillis }) => {
+    if (funding === undefined || answeredAtMillis !== undefined) return [];
+    const lock = computeFundedLock(networkId, funding);
+    return state.locks.entries.get(computeLockId(networkId, lock))?.nextOffset === 0n
+      ? []
+      : deleteAmountRequest(networkId, state, lock);
+  });
 }
 
 export function createReuseError(requestKey: string): WalletError {

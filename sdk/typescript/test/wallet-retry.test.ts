@@ -3,7 +3,9 @@ import { test } from "node:test";
 import { decode } from "../src/codec.js";
 import type { PaymentRequest } from "../src/gateway.js";
 import { type LockStatus, signedOperationCodec } from "../src/ledger.js";
+import { Network } from "../src/network.js";
 import { Store } from "../src/store.js";
+import { Wallet } from "../src/wallet.js";
 import { computeFundedLock } from "../src/wallet-requests.js";
 import { ANCHORS } from "./vectors.js";
 import {
@@ -13,6 +15,7 @@ import {
   createWallet,
   SUBMIT_OPERATIONS,
   SUBMIT_PAYMENTS,
+  WIDE_NETWORK_FILE,
 } from "./wallet-fixtures.js";
 
 for (const settlesFirst of [false, true]) {
@@ -145,14 +148,25 @@ for (const pays of [false, true]) {
       statuses.push(createLockStatus(wallet.publicKey, lock.amount, lock.terms, lock.fundingId));
       return createReceipt(Uint8Array.of(0), "applied", 1);
     };
-    if (pays) transport.submit(await wallet.pay(createInvoice(1_840n)));
     await assert.rejects(wallet.fund(300n), { name: "CallError" });
     transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => createReceipt(submission, "applied", 1);
     await wallet.awaitPendingFunds();
-    if (pays) await wallet.pay(createInvoice(1n));
+    if (pays) await wallet.pay(createInvoice(2_140n));
 
     await wallet.fund(300n);
 
     assert.equal(wallet.getBalance().pending, pays ? 300n : 0n);
   });
 }
+
+test("a reopened wallet verifies the certificate of a committee that was registered after genesis", async (context) => {
+  const { wallet, transport, directory } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  const outcome = await wallet.send(...ORDER);
+  await wallet.close();
+  const network = new Network({ ...WIDE_NETWORK_FILE, committees: WIDE_NETWORK_FILE.committees.slice(1) });
+  const reopened = await Wallet.open(network, directory, { transport });
+  context.after(() => reopened.close());
+
+  assert.deepEqual(await reopened.send(...ORDER), outcome);
+});

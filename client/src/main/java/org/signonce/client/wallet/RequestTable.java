@@ -33,7 +33,7 @@ final class RequestTable implements Encodable {
         // UTF-8 encodes every unpaired surrogate as '?', so such IDs would collide.
         if (!StandardCharsets.UTF_8.newEncoder().canEncode(requestId)) {
             throw new IllegalArgumentException(
-                    "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character");
+                    "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character. If version 0.3.0 took this ID, that request may complete: repeat it with '?' in place of the surrogate");
         }
         return KEY_PREFIX + requestId;
     }

@@ -112,10 +112,7 @@ final class WalletState implements Encodable {
             state.withdrawalHeight = reader.readVarint();
         } else {
             // Earlier versions kept a funding's request after a payment from its lock, or its refusal.
-            state.requests.removeAmountRequests(funding -> {
-                HeldLock held = state.locks.get(state.computeLockId(funding));
-                return !state.fundings.containsKey(funding.id()) && (held == null || held.nextOffset > 0);
-            });
+            state.forgetUsedFundings();
         }
         return state;
     }
@@ -183,8 +180,7 @@ final class WalletState implements Encodable {
         open.spend.inputs().forEach(input -> getLock(input).advanceTo(input.end()));
         openSpends.put(open.spend.paymentId(), open);
         if (open.getRole() != RecoveryPlanner.Role.OWN_TRANSFER) {
-            requests.removeAmountRequests(funding ->
-                    open.spend.inputs().stream().map(Input::lockId).anyMatch(computeLockId(funding)::equals));
+            forgetUsedFundings();
         }
         addInvoice(open);
         if (openSpends.size() > MAX_OPEN_SPENDS) {
@@ -193,6 +189,14 @@ final class WalletState implements Encodable {
                     .findFirst()
                     .ifPresent(oldest -> removeSpend(oldest.spend));
         }
+    }
+
+    /** Call this after a payment. Once maintenance has moved a funded lock's coins, any payment counts as one from that lock. */
+    private void forgetUsedFundings() {
+        requests.removeAmountRequests(funding -> {
+            HeldLock held = locks.get(computeLockId(funding));
+            return !fundings.containsKey(funding.id()) && (held == null || held.nextOffset > 0);
+        });
     }
 
     private Hash computeLockId(SignedOperation funding) {

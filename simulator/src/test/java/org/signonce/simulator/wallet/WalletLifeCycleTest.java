@@ -2,6 +2,7 @@ package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -311,5 +313,19 @@ class WalletLifeCycleTest {
         assertThat(shop.await(device.wallet.send(shop.credential.merchant(), 400, "gift"))
                         .isAccepted())
                 .isTrue();
+    }
+
+    @Test
+    void paysItsBalanceFromMoreReclaimedLocksThanOneSpendTakes() {
+        Shop shop = new Shop(1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL)
+                .fundLocks(LongStream.generate(() -> 100).limit(9).toArray());
+        shop.await(device.wallet.reclaim());
+        device.synchronizeRepeatedly(5, 900);
+
+        Throwable refusal = catchThrowable(() -> device.signUnusedPayment(900));
+
+        ExpectedFailure.expectFailure(
+                "reclaimed locks are not merged", () -> assertThat(refusal).isNull());
     }
 }

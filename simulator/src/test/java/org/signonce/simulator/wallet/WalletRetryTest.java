@@ -226,10 +226,9 @@ class WalletRetryTest {
         assertThatThrownBy(() -> shop.await(device.wallet.fund(300))).isInstanceOf(CallFailedException.class);
         loss.cancel();
         device.awaitBalance(balance -> balance.spendable() == 2_140, Duration.ofSeconds(10));
+        assertThat(device.synchronizeRepeatedly(3, 2_840).locks()).hasSize(3);
         if (pays) {
             device.payAccepted(2_140);
-        } else {
-            assertThat(device.synchronizeRepeatedly(3, 2_840).locks()).hasSize(3);
         }
         device.restartAfterPowerLoss();
 
