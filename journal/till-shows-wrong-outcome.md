@@ -6,3 +6,5 @@ The page kept outcomes in memory, shared one status line among concurrent reques
 
 It now serves one request at a time and shows no button meanwhile. It stores which tap was last, reads the outcome from the terminal's store, and asks before a refund.
 A cashier cannot start a request during a check. `wallet-pages-test.js` shows it in Chromium.
+
+The first attempt kept the last tap in `localStorage`. A second tester (a model) killed Chromium, which writes that late, and saw an earlier tap's outcome. It is now in IndexedDB.

@@ -135,6 +135,10 @@ async function checkOfflinePaymentAfterReload() {
   await expectText(remoteTill, "#status", /^Paid 10\.00$/);
   await submitForm(remoteTill, "#charge", { amount: "30" });
   await remoteTill.click("#cancel");
+  // A browser's crash loses its recent writes to localStorage.
+  await remoteTill.evaluate(() => {
+    for (const key of Object.keys(localStorage)) if (key.includes("till") && !key.endsWith("apiKey")) localStorage.removeItem(key);
+  });
   await remoteTill.reload();
   await expectText(remoteTill, "#status", /^Not paid\. Request the 30\.00 again/);
   await expectText(remoteTill, "#last-amount", /^10\.00, paid/);

@@ -8,6 +8,7 @@ import {
   type TapRecord,
   Terminal,
 } from "@signonce/sdk";
+import { type IDBPDatabase, openDB } from "idb";
 import {
   decodeCode,
   drawQrCode,
@@ -27,6 +28,7 @@ import {
 } from "./common.js";
 
 const API_KEY_ITEM = "signonce/till/apiKey";
+const RECENT_TAPS_NAME = "recent-taps";
 /** A cashier can wait longer than a gate. */
 const TAP_TIMEOUT_MILLIS = 10_000;
 
@@ -62,9 +64,10 @@ class TillPage {
   constructor(
     readonly terminal: Terminal,
     readonly canRefund: boolean,
-    readonly storageKey: string,
+    readonly database: IDBPDatabase,
+    recentTaps: RecentTaps,
   ) {
-    this.#recentTaps = JSON.parse(localStorage.getItem(storageKey) ?? "{}");
+    this.#recentTaps = recentTaps;
   }
 
   async start(): Promise<void> {
@@ -81,13 +84,14 @@ class TillPage {
     setVisible("main", true);
   }
 
-  #requestPayment(amount: bigint): void {
+  async #requestPayment(amount: bigint): Promise<void> {
     if (!this.terminal.hasCapacity()) throw new Error("The network is busy or unreachable. Try again in a moment.");
-    this.#invoice = this.terminal.beginTap(amount);
-    this.#saveRecentTaps({
-      lastRequest: { nonce: this.#invoice.paymentId.nonce, amount: String(amount), timeMillis: Date.now() },
+    const invoice = this.terminal.beginTap(amount);
+    await this.#saveRecentTaps({
+      lastRequest: { nonce: invoice.paymentId.nonce, amount: String(amount), timeMillis: Date.now() },
     });
-    const code = formatHex(encode(invoiceCodec, this.#invoice));
+    this.#invoice = invoice;
+    const code = formatHex(encode(invoiceCodec, invoice));
     const link = new URL(`wallet.html#invoice=${code}`, location.href).href;
     getElement<HTMLAnchorElement>("#invoice-link").href = link;
     drawQrCode("#invoice-qr", link);
@@ -130,14 +134,14 @@ class TillPage {
       const tap = await this.#getTap(sale);
       if (tap === undefined) throw new Error("Not refunded: this till no longer has that sale.");
       const { refundId = 1 } = sale;
-      this.#saveRecentTaps({ lastSale: { ...sale, refund: "requested" } });
+      await this.#saveRecentTaps({ lastSale: { ...sale, refund: "requested" } });
       const outcome = await this.terminal.refund({ spend: tap.spend, refundId: BigInt(refundId), amount });
       if (outcome.kind === "refused") {
         // A refusal is final for its ID. No ID can refund the whole amount a second time.
-        this.#saveRecentTaps({ lastSale: { ...sale, refund: undefined, refundId: refundId + 1 } });
+        await this.#saveRecentTaps({ lastSale: { ...sale, refund: undefined, refundId: refundId + 1 } });
         throw new Error(`Not refunded: ${outcome.code.replaceAll("_", " ")}.`);
       }
-      this.#saveRecentTaps({ lastSale: { ...sale, refund: "confirmed" } });
+      await this.#saveRecentTaps({ lastSale: { ...sale, refund: "confirmed" } });
       showStatus(`Refunded ${formatAmount(amount)}`, "success");
     });
   }
@@ -161,7 +165,8 @@ class TillPage {
     if (request !== this.#recentTaps.lastRequest) return;
     const amount = formatAmount(BigInt(request.amount));
     if (tap?.state !== "accepted") return showStatus(`Not paid. Request the ${amount} again.`, "failure");
-    if (this.#recentTaps.lastSale?.nonce !== request.nonce) this.#saveRecentTaps({ lastSale: request });
+    // This follows from the last request, so it needs no write that could fail.
+    if (this.#recentTaps.lastSale?.nonce !== request.nonce) this.#recentTaps.lastSale = request;
     showStatus(`${this.#recentTaps.lastSale?.refund === "confirmed" ? "Refunded" : "Paid"} ${amount}`, "success");
   }
 
@@ -184,8 +189,10 @@ class TillPage {
     return this.terminal.getTap({ terminalId: this.terminal.terminalId, nonce });
   }
 
-  #saveRecentTaps(change: RecentTaps): void {
-    localStorage.setItem(this.storageKey, JSON.stringify(Object.assign(this.#recentTaps, change)));
+  /** A browser writes `localStorage` late, so after a crash that would name an earlier tap. */
+  async #saveRecentTaps(change: RecentTaps): Promise<void> {
+    const { store, done } = this.database.transaction(RECENT_TAPS_NAME, "readwrite", { durability: "strict" });
+    await Promise.all([store.put(Object.assign(this.#recentTaps, change), RECENT_TAPS_NAME), done]);
   }
 }
 
@@ -200,7 +207,11 @@ async function openTill(apiKey: string): Promise<void> {
     terminalId: isMerchantKey ? 1n : undefined,
   });
   localStorage.setItem(API_KEY_ITEM, apiKey);
-  await new TillPage(terminal, isMerchantKey, `signonce/${storeName}`).start();
+  const database = await openDB(`signonce-page/${storeName}`, 1, {
+    upgrade: (created) => created.createObjectStore(RECENT_TAPS_NAME),
+  });
+  const recentTaps: RecentTaps = (await database.get(RECENT_TAPS_NAME, RECENT_TAPS_NAME)) ?? {};
+  await new TillPage(terminal, isMerchantKey, database, recentTaps).start();
 }
 
 handleForm("#sign-in", (getField) => openTill(getField("apiKey")));

@@ -4,6 +4,7 @@ import { bytes, encode, struct, u8 } from "../src/codec.js";
 import { computeHash, signatureCodec } from "../src/crypto.js";
 import { HttpsTransport } from "../src/https-transport.js";
 import type { Endpoint } from "../src/transport.js";
+import { expectFailure } from "./expected-failure.js";
 import { NETWORK } from "./fixtures.js";
 import { LEDGER_KEY } from "./vectors.js";
 
@@ -75,4 +76,23 @@ test("a hedge avoids a silent gateway, and one timeout there ends its other call
   context.mock.timers.tick(1_300);
   await Promise.all(silentCalls);
   assert.equal(await callGateway(first, 300), 7);
+});
+
+test("a relayed background call keeps the process alive", async (context) => {
+  context.mock.method(globalThis, "fetch", async () => new Response(Uint8Array.of(7)));
+  const countTimers = () => process.getActiveResourcesInfo().filter((name) => name === "Timeout").length;
+  const initialCount = countTimers();
+  const method = { id: 1, request: u8, response: u8, needsNoAttestation: true, isBackground: true };
+  const call = new HttpsTransport(NETWORK, ["https://127.0.0.1:1"]).call(
+    NETWORK.getRegistryPartition(),
+    method,
+    0,
+    60_000,
+  );
+  const addedCount = countTimers() - initialCount;
+  await call;
+
+  expectFailure("with gatewayUrls, a pending reversal keeps a Node.js process alive", () =>
+    assert.equal(addedCount, 0),
+  );
 });

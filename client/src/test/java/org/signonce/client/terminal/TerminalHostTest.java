@@ -2,6 +2,7 @@ package org.signonce.client.terminal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -473,6 +474,20 @@ class TerminalHostTest {
         config = config.withAcquirer("acquirer");
         restartAfterPowerLoss();
         assertThat(tapOnce().isAccepted()).isTrue();
+    }
+
+    @Test
+    void tapThatACrashLeftUndecidedWaitsForLookups() {
+        reopenSingle(directory);
+        Tap tap = host.beginTap(credential, FARE);
+        host.submit(tap, pay(tap.getInvoice()), TIMEOUT, _ -> {});
+        simulation.runUntil(() -> !gateways.submissions.isEmpty(), TIMEOUT);
+        reopenSingle(directory);
+        simulation.runFor(Duration.ofSeconds(30));
+
+        expectFailure(
+                "a tap that a crash left undecided is not reversed while lookups are unavailable",
+                () -> assertThat(gateways.reversals).isNotEmpty());
     }
 
     private void reopenSingle(NetworkDirectory opened) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.client.terminal.Tap;
@@ -90,6 +91,32 @@ class TerminalCopyTest {
 
         assertThat(shop.terminal.getPendingReversalCount()).isZero();
         assertThat(shop.getMerchantBalance()).isEqualTo(10L * (tapCount - abortedCount + laterCount));
+    }
+
+    @Test
+    void tapsAfterARestartDoNotProveAnEarlierAcceptance() {
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        openTerminal();
+        Tap tap = shop.beginTap(100);
+        List<TapResult> results = new ArrayList<>();
+        shop.terminal.submit(tap, shop.await(device.wallet.pay(tap.getInvoice())), Duration.ofSeconds(3), results::add);
+        shop.simulation.awaitCompletion(shop.terminal::awaitDurable);
+        SimulatedDisk copy = shop.terminalMachine.getDisk().copyDurable();
+        shop.simulation.awaitCompletion(shop.terminal::close);
+        assertThat(results.getFirst().isAccepted()).isTrue();
+        openTerminal();
+        device.payAccepted(200);
+        shop.runBatches(3);
+
+        shop.terminalMachine.losePower();
+        shop.terminalMachine.replaceDisk(copy);
+        openTerminal();
+        shop.runBatches(6);
+
+        long balance = shop.getMerchantBalance();
+        expectFailure(
+                "a copy that was taken during a process's last tap reverses that tap",
+                () -> assertThat(balance).isEqualTo(300));
     }
 
     private void openTerminal() {
