@@ -31,3 +31,5 @@ ledger once would end that state sooner; it has no such query.
   taken the ID meanwhile, both are charged until the terminal reverses the pending one.
 
 **Tests.** `RecentSpendsTest`, `PaymentIdRecoveryTest`, `FingerprintLogTest`.
+
+A later tester (a model) showed two more open cases in which a gateway that missed a payment counts as complete: `FingerprintCopier` checks for isolation only once it is complete, and `FingerprintReplicator` measures the answers to its own calls, although IDs arrive in its peers' calls.

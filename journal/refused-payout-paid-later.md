@@ -54,3 +54,5 @@ A network that still runs rules version 1 or 2 refuses the operations of later v
 | `payment_id_ambiguous` | Refunds | Both payments stay on the ledger |
 
 `payment_not_found` concerns the payment's way to the ledger, which the gateways' entries cover.
+
+**Still open.** A later tester (a model) sent the valid rows of an invalid payout as its correction, which needs only the API key. Using up the ID at a 400 would close that, but would refuse a merchant's real correction.

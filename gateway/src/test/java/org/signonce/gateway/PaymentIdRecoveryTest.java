@@ -129,6 +129,29 @@ class PaymentIdRecoveryTest {
                 () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
     }
 
+    @Test
+    void peerThatReceivedNoCallsDoesNotCompleteAnOldDisk() {
+        SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
+        var loss = fixture.simulation
+                .getNetwork()
+                .dropMessages(
+                        message -> message.isRequest() && message.destination().equals(fixture.getGateway(2)));
+        fixture.runBatches(5);
+        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(3);
+        fixture.gatewayMachines.subList(0, 2).forEach(SimulatedMachine::kill);
+        loss.cancel();
+        fixture.gatewayMachines.get(1).replaceDisk(oldDisk);
+        fixture.startGateway(1);
+        fixture.runBatches(3);
+
+        PaymentOutcome outcome = submitAt(2, second);
+
+        expectFailure(
+                "a gateway that missed a payment ID can count as complete",
+                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
+    }
+
     private void acceptWithoutThirdGateway() {
         fixture.gatewayMachines.get(2).kill();
         assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);

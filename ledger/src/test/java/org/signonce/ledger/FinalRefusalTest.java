@@ -1,6 +1,7 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +65,22 @@ class FinalRefusalTest {
 
         assertThat(submitOperations(transfers).getOrThrow().getFirst().outcome())
                 .isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void acquirerCannotRunAPartOfAnInvalidPayoutThatTheMerchantAbandoned() {
+        List<SignedOperation> part = List.of(signTransfer(40), signTransfer(50)).subList(0, 1);
+        ledger.apply(
+                new Operation.AddNote(merchant.getPublicKey(), PayoutTransfers.createInvalidSubject(NONCE), "invalid"),
+                reversalKey);
+        issueAndRestart();
+        addPayoutNote(PayoutTransfers.computeDigest(networkId, part));
+
+        CallResult<?> result = submitOperations(part);
+
+        expectFailure(
+                "the valid rows of an invalid payout can be paid without the merchant",
+                () -> assertThat(result).isInstanceOf(CallResult.Failure.class));
     }
 
     @Test
