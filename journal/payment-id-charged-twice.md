@@ -32,4 +32,6 @@ ledger once would end that state sooner; it has no such query.
 
 **Tests.** `RecentSpendsTest`, `PaymentIdRecoveryTest`, `FingerprintLogTest`.
 
-A later tester (a model) showed two more open cases in which a gateway that missed a payment counts as complete: `FingerprintCopier` checks for isolation only once it is complete, and `FingerprintReplicator` measures the answers to its own calls, although IDs arrive in its peers' calls.
+A later tester (a model) showed two more cases in which a gateway that missed a payment counted as complete. `FingerprintCopier` checked for isolation only once it was complete; it now also repeats the copies that it made before one. `FingerprintReplicator` measured only the answers to its own calls, although IDs arrive in its peers' calls; a peer is now silent if either is missing. `PaymentIdRecoveryTest` has both.
+
+It also shows an open case: a payment that is in flight as the restored peer starts skips the lookup. Answering it with `pending` failed, because its certificate had already taken the ID, so its retry was accepted.

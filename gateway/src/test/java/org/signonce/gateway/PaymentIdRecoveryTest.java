@@ -131,6 +131,24 @@ class PaymentIdRecoveryTest {
 
     @Test
     void peerThatReceivedNoCallsDoesNotCompleteAnOldDisk() {
+        restoreBesideAPeerThatReceivedNoCalls();
+        fixture.runBatches(3);
+
+        assertSecondSpendIsNotAccepted(2, 1);
+    }
+
+    @Test
+    void secondSpendThatIsInFlightAsAnOldDiskStartsIsNotAccepted() {
+        restoreBesideAPeerThatReceivedNoCalls();
+
+        PaymentOutcome outcome = submitAt(2, second);
+
+        expectFailure(
+                "a payment that was admitted before a restored peer started skips the lookup of its ID",
+                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
+    }
+
+    private void restoreBesideAPeerThatReceivedNoCalls() {
         SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
         var loss = fixture.simulation
                 .getNetwork()
@@ -143,13 +161,29 @@ class PaymentIdRecoveryTest {
         loss.cancel();
         fixture.gatewayMachines.get(1).replaceDisk(oldDisk);
         fixture.startGateway(1);
+    }
+
+    @Test
+    void peerThatWasIsolatedWhileIncompleteDoesNotCompleteAnOldDisk() {
+        SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
+        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
+        IntStream.of(0, 2).forEach(fixture::startGateway);
         fixture.runBatches(3);
+        fixture.gatewayMachines.get(2).pause();
+        fixture.simulation.getNetwork().isolate(List.of(fixture.getGateway(2)));
+        fixture.startGateway(1);
+        fixture.runBatches(6);
+        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(3);
+        fixture.gatewayMachines.subList(0, 2).forEach(SimulatedMachine::kill);
+        fixture.simulation.getNetwork().heal();
+        fixture.gatewayMachines.get(2).resume();
 
-        PaymentOutcome outcome = submitAt(2, second);
+        fixture.gatewayMachines.get(1).replaceDisk(oldDisk);
+        fixture.startGateway(1);
+        fixture.runBatches(5);
 
-        expectFailure(
-                "a gateway that missed a payment ID can count as complete",
-                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
+        assertSecondSpendIsNotAccepted(2, 1);
     }
 
     private void acceptWithoutThirdGateway() {
@@ -162,6 +196,7 @@ class PaymentIdRecoveryTest {
     private void assertSecondSpendIsNotAccepted(int... gatewayIndexes) {
         for (int delayMillis = 0; delayMillis < 100; delayMillis++) {
             assertThat(submitAt(gatewayIndexes[delayMillis % gatewayIndexes.length], second))
+                    .as("outcome after delayMillis=%d", delayMillis)
                     .isNotEqualTo(PaymentOutcome.ACCEPTED);
             fixture.simulation.runFor(Duration.ofMillis(delayMillis));
         }

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -29,7 +28,7 @@ final class FingerprintCopier {
     private final Environment environment;
     private final List<FingerprintTable> tables;
     private final FingerprintLog log;
-    private final BooleanSupplier mayHaveBeenIsolated;
+    private final FingerprintReplicator replicator;
     private final long incarnation;
     private final Map<Endpoint, PeerState> statesByPeer = new LinkedHashMap<>();
     private boolean isDiskNew;
@@ -38,6 +37,7 @@ final class FingerprintCopier {
     private boolean hasUsedPeer;
     private boolean isLoaded;
     private boolean isComplete;
+    private long isolationCountAtLastCopy;
 
     private enum PeerState {
         COPYING,
@@ -51,11 +51,11 @@ final class FingerprintCopier {
             List<Endpoint> peers,
             List<FingerprintTable> tables,
             FingerprintLog log,
-            BooleanSupplier mayHaveBeenIsolated) {
+            FingerprintReplicator replicator) {
         this.environment = environment;
         this.tables = tables;
         this.log = log;
-        this.mayHaveBeenIsolated = mayHaveBeenIsolated;
+        this.replicator = replicator;
         this.incarnation = environment.getRandom().nextLong();
         this.isDiskNew = environment.getStorage().readSnapshot(MARKER_NAME).isPresent();
         peers.forEach(peer -> statesByPeer.put(peer, PeerState.COPYING));
@@ -68,7 +68,7 @@ final class FingerprintCopier {
 
     void start() {
         environment.getNetwork().register(COPY, (_, request, responder) -> {
-            if (isComplete && mayHaveBeenIsolated.getAsBoolean()) {
+            if (isComplete && replicator.mayHaveBeenIsolated()) {
                 restartCopies();
             }
             responder.respond(readPage(request));
@@ -146,6 +146,11 @@ final class FingerprintCopier {
             requestPage(peer, nextRequest);
             return;
         }
+        long isolationCount = replicator.countIsolations();
+        if (!isComplete && isolationCount > isolationCountAtLastCopy) {
+            restartCopies();
+        }
+        isolationCountAtLastCopy = isolationCount;
         statesByPeer.put(peer, PeerState.COPIED);
         hasNewPeer |= page.isDiskNew();
         hasUsedPeer |= !page.isDiskNew() || page.isComplete();

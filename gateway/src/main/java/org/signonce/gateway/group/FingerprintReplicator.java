@@ -37,6 +37,9 @@ final class FingerprintReplicator {
     /** The peers that have not answered since all of them were silent. */
     private final Set<PeerStream> missingPeers = new HashSet<>();
 
+    private boolean isIsolated;
+    private long isolationCount;
+
     FingerprintReplicator(Environment environment, GroupMembership membership, List<FingerprintTable> tables) {
         this.environment = environment;
         this.membership = membership;
@@ -65,11 +68,20 @@ final class FingerprintReplicator {
         return !missingPeers.isEmpty();
     }
 
+    /** Returns a number that grows each time that all peers fall silent. */
+    long countIsolations() {
+        detectIsolation();
+        return isolationCount;
+    }
+
     private void detectIsolation() {
-        long nowMillis = environment.getMonotonicMillis();
-        if (streams.stream().allMatch(stream -> nowMillis - stream.lastAnswerMillis > MIN_SILENCE_MILLIS)) {
+        boolean wasIsolated = isIsolated;
+        isIsolated = streams.stream().allMatch(PeerStream::isSilent);
+        if (isIsolated) {
+            isolationCount += wasIsolated ? 0 : 1;
             missingPeers.addAll(streams);
         }
+        missingPeers.removeIf(stream -> !stream.isSilent());
     }
 
     private void sendPeriodically() {
@@ -78,6 +90,10 @@ final class FingerprintReplicator {
     }
 
     private void handleMessage(FingerprintMessage message) {
+        detectIsolation();
+        streams.stream()
+                .filter(stream -> stream.member == message.memberIndex())
+                .forEach(stream -> stream.lastMessageMillis = environment.getMonotonicMillis());
         List<long[]> pages = message.pages();
         long[] epochs = pages.size() > tables.size() ? pages.getLast() : new long[0];
         for (int table = 0; table < Math.min(tables.size(), pages.size()); table++) {
@@ -95,10 +111,17 @@ final class FingerprintReplicator {
         private List<FingerprintTable.Cursor> cursors =
                 tables.stream().map(FingerprintTable::getEndCursor).toList();
         private long lastAnswerMillis = environment.getMonotonicMillis() - KEEPALIVE_INTERVAL_MILLIS;
+        private long lastMessageMillis = environment.getMonotonicMillis();
         private boolean isBusy;
 
         PeerStream(int member) {
             this.member = member;
+        }
+
+        /** IDs arrive in the peer's calls, but only an answer shows that these have not just waited in a buffer. */
+        boolean isSilent() {
+            return environment.getMonotonicMillis() - Math.min(lastAnswerMillis, lastMessageMillis)
+                    > MIN_SILENCE_MILLIS;
         }
 
         void sendPages() {
@@ -124,8 +147,8 @@ final class FingerprintReplicator {
                         if (result instanceof CallResult.Success) {
                             advance(pages);
                             detectIsolation();
-                            missingPeers.remove(this);
                             lastAnswerMillis = environment.getMonotonicMillis();
+                            detectIsolation();
                             isBusy = false;
                             if (maxLength == 2 * FingerprintMessage.MAX_PAGE_ENTRIES) {
                                 sendPages();

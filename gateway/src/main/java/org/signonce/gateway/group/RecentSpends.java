@@ -62,11 +62,7 @@ public final class RecentSpends {
         this.paymentIdLog = new FingerprintLog(environment, networkId, PAYMENT_ID_LOG_NAME, spendsByPaymentId);
         this.replicator = new FingerprintReplicator(environment, membership, List.of(spendsByPaymentId, events));
         this.copier = new FingerprintCopier(
-                environment,
-                membership.listPeers(),
-                List.of(spendsByPaymentId, events),
-                paymentIdLog,
-                replicator::mayHaveBeenIsolated);
+                environment, membership.listPeers(), List.of(spendsByPaymentId, events), paymentIdLog, replicator);
     }
 
     public void start() {
