@@ -23,9 +23,11 @@ public final class Serials {
         return ledgerSerial + (MAX_SKIPPED_CHANGES << TIME_BITS);
     }
 
-    /** Returns whether the writer of {@code nextSerial} has not read {@code currentSerial}. A writer may also just add 1. */
+    /** Returns whether the writer of {@code nextSerial} has not read {@code currentSerial}. Commands of 0.3.0 count from 0 in steps of 1. */
     static boolean isConcurrent(long currentSerial, long nextSerial) {
-        return countChanges(nextSerial) <= countChanges(currentSerial) && nextSerial > currentSerial + 1;
+        return countChanges(nextSerial) > 0
+                && countChanges(nextSerial) <= countChanges(currentSerial)
+                && nextSerial > currentSerial + 1;
     }
 
     /** Keeps whoever steals an administrator's keys from using up the serials. */
