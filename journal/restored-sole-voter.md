@@ -8,24 +8,27 @@ started first. It elected itself, signed settled coins again, and the operator w
 ## Fix
 
 The growth needs a witness outside the operator. `node add` announces the new node on the ledger before it adds it, until the shard map has four voters.
-A node that starts as the only voter leads nothing until `SoleVoterCheck` passes: it reads the announcement from a ledger node,
-and every announced node must report that its Raft log names no larger group. A sole voter also refuses Raft calls, because it has committed entries that the real group lacks.
+A node that starts as the only voter leads nothing until `SoleVoterCheck` passes: it reads the announcement from a ledger node or a whole gateway group
+(a gateway answers only once it has reached the ledger since its start), and every announced node must report that its Raft log names no larger group. A sole voter also refuses Raft calls, because it has committed entries that the real group lacks.
 
 ## Failed attempts
 
 - Comparing map versions with the announced nodes: they report version 0 until they have a leader, so the check passed when all four started together. The test showed it.
-- Accepting a whole gateway group as the source, so that a ledger outage would not matter: a tester (a model) got a second vote through a group that was down during the growth.
+- Asking only the ledger: a one-node operator could not restart during a ledger outage. `GatewayRestartTest` showed it.
+- Accepting the stored copies of a gateway group: a tester (a model) got a second vote through a group that was down during the growth.
 - Revoking the first node's certificate at the growth does not stop its votes, which the voting key signs.
 
 ## Cost
 
-- An operator with one node votes about two seconds later after a start, and needs a ledger node then.
+- An operator with one node votes about two seconds later after a start, and needs a ledger node or a whole gateway group then.
 - Adding its second to fourth node needs the ledger. If the first node restarts before an announced node has run, it waits for that node.
 - The restored node stays a shard member, but is a voter again only with an empty disk.
 
 ## Still open
 
 An operator that grew under an earlier release has no announcement until it runs `certificate replace-ca`, and a tester (a model) got the second vote there. Its nodes should report the growth to the ledger themselves.
+
+A gateway group that is older than 0.4.0, or has run without the ledger since before the growth, can give an outdated answer. No test covers that.
 
 ## Test
 

@@ -126,7 +126,7 @@ final class ShardMapGroup implements AutoCloseable {
                     node,
                     getDataDirectory(index),
                     SETTINGS,
-                    List.of(announcementSource)));
+                    List.of(List.of(announcementSource))));
             environment.runOnLoop(() -> {
                 store.subscribe(map -> learnedVersion.set(map.version()));
                 store.start();

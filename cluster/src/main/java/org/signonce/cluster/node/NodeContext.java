@@ -175,13 +175,17 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
 
     private Node createGuarantor(Environment environment) {
         var self = new NodeEntry(config.name(), getEndpoint(), false);
+        List<List<Endpoint>> announcementSources = Stream.concat(
+                        directory.listLedgerNodes().stream().map(List::of),
+                        directory.gatewayGroups().stream().map(NetworkDirectory.GatewayGroup::members))
+                .toList();
         var store = new RatisShardMapStore(
                 environment,
                 directory.parameters().networkId(),
                 self,
                 getDataDirectory(),
                 RaftSettings.DEFAULT,
-                directory.listLedgerNodes());
+                announcementSources);
         GuarantorConfig settings = readSettings(GuarantorConfig.DEFAULTS, GuarantorConfig.class);
         var member = new GuarantorNode(environment, settings, directory, config.name(), readSigningKey(), store);
         new BondMonitor(environment, directory, readSigningKey().getPublicKey()).start();

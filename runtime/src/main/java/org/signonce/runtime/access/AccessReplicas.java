@@ -19,7 +19,8 @@ public final class AccessReplicas implements AccessState {
             Environment environment, NetworkDirectory directory, Endpoint self, LedgerFacts facts) {
         AccessPolicyReplica policy = AccessPolicyReplica.start(environment, directory, self);
         var table = new AnnouncementTable(environment, directory);
-        var announcements = new AnnouncementReplica(environment, directory, table, directory.findLedgerPeer(self));
+        var announcements =
+                new AnnouncementReplica(environment, directory, table, directory.findLedgerPeer(self), false);
         announcements.start();
         announcements.acceptAnnouncements(facts);
         table.startPolling();

@@ -28,16 +28,23 @@ public final class AnnouncementReplica {
     private final AnnouncementTable table;
     private final @Nullable Endpoint ledgerPeer;
     private final PeerSynchronization synchronization;
+    private final boolean requiresLedgerAnswer;
 
+    /**
+     * Creates a gateway's replica. Guarantors rely on it during a ledger outage, and the stored copy may be outdated, so
+     * it is served only after a ledger node has answered.
+     */
     public AnnouncementReplica(Environment environment, NetworkDirectory directory, AnnouncementTable table) {
-        this(environment, directory, table, null);
+        this(environment, directory, table, null, true);
     }
 
     AnnouncementReplica(
             Environment environment,
             NetworkDirectory directory,
             AnnouncementTable table,
-            @Nullable Endpoint ledgerPeer) {
+            @Nullable Endpoint ledgerPeer,
+            boolean requiresLedgerAnswer) {
+        this.requiresLedgerAnswer = requiresLedgerAnswer;
         this.ledgerPeer = ledgerPeer;
         this.synchronization = new PeerSynchronization(environment, ledgerPeer);
         this.environment = environment;
@@ -66,9 +73,17 @@ public final class AnnouncementReplica {
                 .getNetwork()
                 .register(
                         AccessMethods.GET_ANNOUNCEMENTS,
-                        synchronization.restrictUntilDone((_, digest, responder) -> responder.respond(
-                                digest.equals(table.getDigest()) ? List.of() : table.listAnnouncements())));
+                        synchronization.restrictUntilDone(
+                                (_, digest, responder) -> serveAnnouncements(digest, responder)));
         synchronization.start(table::pollNode);
+    }
+
+    private void serveAnnouncements(Hash digest, Responder<List<OperatorAnnouncement>> responder) {
+        if (requiresLedgerAnswer && !table.hasReachedLedger()) {
+            responder.fail(ErrorCode.UNAVAILABLE, "this node has not reached the ledger since it started");
+        } else {
+            responder.respond(digest.equals(table.getDigest()) ? List.of() : table.listAnnouncements());
+        }
     }
 
     boolean isAwaitingPeer() {

@@ -30,6 +30,7 @@ public final class AnnouncementTable {
     private final Map<String, OperatorAnnouncement> announcementsByOrganization = new TreeMap<>();
     private final List<Consumer<OperatorAnnouncement>> listeners = new ArrayList<>();
     private Hash digest = Hash.ZERO;
+    private boolean hasReachedLedger;
 
     public AnnouncementTable(Environment environment, NetworkDirectory directory) {
         this.environment = environment;
@@ -48,7 +49,14 @@ public final class AnnouncementTable {
 
     /** Adopts what is newer at {@code ledgerNode}. {@code onDone} also runs after a failure. */
     public void fetchAnnouncements(Endpoint ledgerNode, Runnable onDone) {
-        pollNode(ledgerNode, _ -> onDone.run());
+        pollNode(ledgerNode, hasAnswered -> {
+            hasReachedLedger |= hasAnswered;
+            onDone.run();
+        });
+    }
+
+    boolean hasReachedLedger() {
+        return hasReachedLedger;
     }
 
     /** Tells {@code callback} whether {@code ledgerNode} has answered. */

@@ -51,7 +51,7 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
     /**
      * Opens the store of an initialized {@code dataDirectory}, which also holds the environment's storage.
      *
-     * @param ledgerNodes the nodes that know the operator's newest announcement
+     * @param announcementSources groups of nodes outside the operator, each of which knows its newest announcement
      */
     public RatisShardMapStore(
             Environment environment,
@@ -59,7 +59,7 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
             NodeEntry node,
             Path dataDirectory,
             RaftSettings settings,
-            List<Endpoint> ledgerNodes) {
+            List<List<Endpoint>> announcementSources) {
         this.environment = environment;
         this.networkId = networkId;
         identity = PeerIdentity.load(environment.getStorage(), networkId);
@@ -88,7 +88,7 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
                         node.endpoint(),
                         List.of(),
                         firstMap.nodes().stream().map(NodeEntry::endpoint).toList())
-                : new SoleVoterCheck(environment, node.endpoint(), ledgerNodes, List.of());
+                : new SoleVoterCheck(environment, node.endpoint(), announcementSources, List.of());
     }
 
     /** Prepares a node of a new operator. Its first four nodes are the voters, and all get the same map. */

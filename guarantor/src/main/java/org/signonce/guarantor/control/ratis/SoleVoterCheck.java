@@ -22,7 +22,7 @@ import org.signonce.runtime.rpc.Endpoint;
 /**
  * Decides whether a node that starts as the only voter of the shard map may use that map. Its disk may be a backup from
  * before the operator grew, and then nothing on it names the other nodes. They are announced before they are added, so
- * the node reads the announcement from the ledger, and asks each node in it how many voters its log names.
+ * the node reads the announcement elsewhere, and asks each node in it how many voters its log names.
  */
 final class SoleVoterCheck {
     /** Returns the number of voters in the node's Raft log. */
@@ -37,18 +37,19 @@ final class SoleVoterCheck {
 
     private final Environment environment;
     private final Endpoint self;
-    private final List<Endpoint> ledgerNodes;
+    private final List<List<Endpoint>> announcementSources;
     private final Set<Endpoint> answeredNodes = new HashSet<>();
     private List<Endpoint> nodes;
     private long serial;
     private long maxVoterCount;
     private boolean hasPassed;
 
-    /** Any one of {@code ledgerNodes} knows the newest announcement, which replaces {@code nodes}. */
-    SoleVoterCheck(Environment environment, Endpoint self, List<Endpoint> ledgerNodes, List<Endpoint> nodes) {
+    /** All nodes of any one of {@code announcementSources} together know the newest announcement, which replaces {@code nodes}. */
+    SoleVoterCheck(
+            Environment environment, Endpoint self, List<List<Endpoint>> announcementSources, List<Endpoint> nodes) {
         this.environment = environment;
         this.self = self;
-        this.ledgerNodes = ledgerNodes;
+        this.announcementSources = announcementSources;
         this.nodes = nodes;
     }
 
@@ -58,8 +59,8 @@ final class SoleVoterCheck {
         if (hasPassed) {
             return null;
         }
-        if (!ledgerNodes.isEmpty() && ledgerNodes.stream().noneMatch(answeredNodes::contains)) {
-            return "this node is the only voter of the shard map, and waits for the ledger to confirm that its operator has no other nodes";
+        if (!announcementSources.isEmpty() && announcementSources.stream().noneMatch(answeredNodes::containsAll)) {
+            return "this node is the only voter of the shard map, and waits for the ledger or a gateway group to confirm that its operator has no other nodes";
         }
         if (maxVoterCount > 1) {
             return "this disk names one voter of the shard map, but another node names %d, so it is an old copy. Once 'signonce node list' shows a leader, stop this node, empty its data directory and run 'signonce init'"
@@ -75,8 +76,10 @@ final class SoleVoterCheck {
 
     /** Asks the nodes that have not answered. */
     void pollNodes() {
-        ledgerNodes.stream().filter(source -> !answeredNodes.contains(source)).forEach(this::fetchAnnouncement);
-
+        announcementSources.stream()
+                .flatMap(List::stream)
+                .filter(source -> !answeredNodes.contains(source))
+                .forEach(this::fetchAnnouncement);
         listSilentPeers().forEach(this::fetchVoterCount);
     }
 
