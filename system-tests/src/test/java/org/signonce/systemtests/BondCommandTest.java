@@ -134,13 +134,13 @@ class BondCommandTest {
     @Test
     @Order(5)
     void interruptedPostingIsCompletedByTheSameCommand() throws Exception {
-        Path keyFile = CLUSTER.createDirectory("treasury").resolve("treasury.key");
         LedgerRouting routing = new LedgerRouting(CLUSTER.getNetwork());
-        PublicKey treasury = Stream.generate(
-                        () -> KeyFiles.generateSigningKey(keyFile).getPublicKey())
-                .filter(key -> routing.getAccountPartition(key) == 0)
-                .findFirst()
-                .orElseThrow();
+        Path keyFile;
+        PublicKey treasury;
+        do {
+            keyFile = CLUSTER.createDirectory("treasury").resolve("treasury.key");
+            treasury = KeyFiles.generateSigningKey(keyFile).getPublicKey();
+        } while (routing.getAccountPartition(treasury) != 0);
         CLUSTER.issueFunds(treasury, 2_000);
         Object[] post = {"bond", "post", "operator-2", "--payer-key", keyFile, "--amount", 700};
         interruptAfterSubmission(post);
