@@ -24,6 +24,7 @@ import { Worker } from "node:worker_threads";
 import { ClassicLevel } from "classic-level";
 import { encode, string } from "../src/codec.js";
 import { maskCrc, updateCrc } from "../src/node/leveldb-files.js";
+import { StoreSeal } from "../src/node/store-seal.js";
 import { Store } from "../src/store.js";
 import { CorruptStoreError } from "../src/store-errors.js";
 import { createDirectory } from "./fixtures.js";
@@ -154,6 +155,25 @@ test("a crash between a commit and the update of the seal loses nothing", async 
   await writeSealed(directory, [["e", "unacknowledged"]]);
   writeFileSync(join(directory, "state.seal"), oldSeal);
   assert.deepEqual(await readEntries(directory), new Map([...ENTRIES, ["e", "unacknowledged"]]));
+});
+
+test("a commit is reported once its seal is written, and only the next one waits for the seal's fsync", async (context) => {
+  const directory = await createStore(writeSealed);
+  const sealPath = join(directory, "state.seal");
+  const oldSeal = readFileSync(sealPath);
+  const store = await Store.open(directory, IDENTITY, true);
+  let failSync: (error: Error) => void = () => assert.fail("the seal's fsync has not started");
+  context.mock.method(StoreSeal.prototype, "sync", () => new Promise((_, reject) => (failSync = reject)));
+
+  await store.write({ key: "entry/e", value: encode(string, "reported") });
+
+  assert.notDeepEqual(readFileSync(sealPath), oldSeal);
+  const nextWrite = store.write({ key: "entry/f", value: encode(string, "refused") });
+  failSync(new Error("EIO"));
+  await assert.rejects(nextWrite);
+  await Promise.allSettled([store.close()]);
+  context.mock.restoreAll();
+  assert.deepEqual(await readEntries(directory), new Map([...ENTRIES, ["e", "reported"]]));
 });
 
 test("a store of version 0.1.0 opens below a directory that its user cannot list", async (context) => {

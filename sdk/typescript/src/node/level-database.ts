@@ -61,7 +61,8 @@ export class LevelDatabase implements Database {
   readonly #seal: StoreSeal;
   #summary: Summary;
   #durableLogNames = "";
-  #sealFailure: unknown;
+  /** Resolves with the error of the seal's last update, if it failed. */
+  #sealFailure: Promise<unknown> = Promise.resolve();
 
   private constructor(lock: DirectoryLock, database: Level, seal: StoreSeal, summary: Summary) {
     this.#lock = lock;
@@ -119,11 +120,13 @@ export class LevelDatabase implements Database {
   }
 
   async close(): Promise<void> {
+    await this.#sealFailure;
     await Promise.all([this.#database.close(), this.#seal.close()]).finally(() => this.#lock.release());
   }
 
   async commit(changedValues: ReadonlyMap<string, Uint8Array | undefined>): Promise<void> {
-    if (this.#sealFailure !== undefined) throw this.#sealFailure;
+    const sealFailure = await this.#sealFailure;
+    if (sealFailure !== undefined) throw sealFailure;
     const values = new Map(changedValues);
     const oldValues = await this.#database.getMany([...values.keys()]);
     if (values.size === 0) return;
@@ -138,10 +141,11 @@ export class LevelDatabase implements Database {
       { sync: true },
     );
     await this.#syncLogNames();
-    // The commit takes effect at the next opening even without its seal, so only later ones may be reported as failed.
-    await this.#seal.writeCommitCount(this.#summary.commitCount).catch((error) => {
-      this.#sealFailure = error;
-    });
+    // The commit takes effect at the next opening even without its seal. So only later ones may be reported as failed, and
+    // its caller must not wait for the seal's fsync, during which a crash would leave a tap paid and unreported.
+    const sealWrite = this.#seal.writeCommitCount(this.#summary.commitCount);
+    this.#sealFailure = sealWrite.then(() => this.#seal.sync()).catch((error: unknown) => error);
+    await Promise.allSettled([sealWrite]);
   }
 
   /** LevelDB starts a new log without an fsync of its directory, so a power loss could drop the log's name. */

@@ -46,10 +46,14 @@ export class StoreSeal {
     return new StoreSeal(await open(path, "r+"));
   }
 
+  /** The count survives a crash of the process, and after `sync` a power loss too. */
   async writeCommitCount(commitCount: bigint): Promise<void> {
     const seal = encodeSeal(commitCount);
     await this.handle.write(seal, 0, seal.length, 0);
-    await this.handle.datasync();
+  }
+
+  sync(): Promise<void> {
+    return this.handle.datasync();
   }
 
   close(): Promise<void> {

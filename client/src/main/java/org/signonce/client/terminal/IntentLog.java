@@ -26,7 +26,8 @@ import org.signonce.runtime.storage.RecordLog;
  * the oldest open ID also bounds what may be deleted.
  *
  * <p>One record is written at a time, so a write that fails and halts the terminal cannot suppress the report of an
- * acceptance that is already durable.
+ * acceptance that is already durable. That report does not wait for the fsync of the seal, during which a crash would leave the
+ * tap paid and unreported.
  */
 final class IntentLog {
     private static final String LOG_NAME = "intents";
@@ -51,7 +52,6 @@ final class IntentLog {
     private final SequencedSet<Long> openIds = new LinkedHashSet<>();
     private final ByteWriter record = new ByteWriter();
     private List<Runnable> callbacks = new ArrayList<>();
-    private List<Runnable> openCallbacks = new ArrayList<>();
     private long nextFlushNanos;
     private boolean isFlushPending;
 
@@ -99,10 +99,9 @@ final class IntentLog {
         return new Intent(SignedSpend.readFrom(reader), networkId, seeds);
     }
 
-    /** Returns the new intent's ID. {@code onDurable} precedes the seal, whose write thus overlaps the payment's round trip. */
+    /** Returns the new intent's ID. */
     long openIntent(NetworkId networkId, SignedSpend signedSpend, List<Hash> seeds, Runnable onDurable) {
-        beginEntry(() -> {});
-        openCallbacks.add(onDurable);
+        beginEntry(onDurable);
         long intentId = log.getEndPosition() + record.size();
         record.writeByte(OPEN_TAG).write(networkId).writeList(seeds).write(signedSpend);
         openIds.add(intentId);
@@ -126,7 +125,7 @@ final class IntentLog {
         if (callbacks.isEmpty()) {
             seal.update(onDurable);
         } else {
-            callbacks.add(onDurable);
+            callbacks.add(() -> seal.update(onDurable));
         }
     }
 
@@ -156,14 +155,12 @@ final class IntentLog {
         callbacks = new ArrayList<>(flushed.size());
         nextFlushNanos = environment.getMonotonicNanos() + flushIntervalNanos;
         long retainedPosition = openIds.isEmpty() ? log.getEndPosition() : openIds.getFirst();
-        List<Runnable> opened = openCallbacks;
-        openCallbacks = new ArrayList<>(opened.size());
-        log.append(record.toByteArray(), () -> opened.forEach(Runnable::run));
+        log.append(record.toByteArray());
         seal.update(() -> {
-            flushed.forEach(Runnable::run);
             seal.deleteBefore(retainedPosition);
             isFlushPending = false;
             scheduleFlush();
         });
+        log.awaitDurable(() -> flushed.forEach(Runnable::run));
     }
 }

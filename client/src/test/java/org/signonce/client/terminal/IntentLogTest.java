@@ -121,6 +121,26 @@ class IntentLogTest {
     }
 
     @Test
+    void acceptanceIsReportedAsSoonAsItIsDurable() {
+        long intentId = log.openIntent(network.networkId, spend, List.of(), () -> {});
+        simulation.awaitCompletion(log::awaitDurable);
+        List<Long> unreportedIds = new ArrayList<>(List.of(intentId));
+
+        log.closeIntent(intentId, unreportedIds::clear);
+
+        for (int micros = 0; micros < 10_000; micros += 100) {
+            simulation.runFor(Duration.ofNanos(100_000));
+            SimulatedMachine restarted = simulation.addClientMachine("terminal-" + micros);
+            restarted.replaceDisk(machine.getDisk().copyDurable());
+            assertThat(new IntentLog(restarted.boot(), 0)
+                            .recover(network.networkId)
+                            .keySet())
+                    .containsExactlyElementsOf(unreportedIds);
+        }
+        assertThat(unreportedIds).isEmpty();
+    }
+
+    @Test
     void logIsRefusedWithoutTheSegmentOfItsOldestOpenIntent() throws IOException {
         machine.kill();
         machine.setSegmentBytes(1_000);

@@ -26,6 +26,7 @@ final class DiskSectorFile implements SectorFile {
     private final IoQueue writeQueue;
     private @Nullable DiskFile file;
     private long sequenceNumber;
+    private boolean exists;
 
     DiskSectorFile(Disk disk, String fileName, IoQueue writeQueue) {
         this.disk = disk;
@@ -43,6 +44,7 @@ final class DiskSectorFile implements SectorFile {
                 ByteBuffer sector = Stream.concat(readSector(existing, 0).stream(), readSector(existing, 1).stream())
                         .max(Comparator.comparingLong(candidate -> candidate.getLong(0)))
                         .orElseThrow(() -> new CorruptDataException("%s in %s is damaged".formatted(fileName, disk)));
+                exists = true;
                 sequenceNumber = sector.getLong();
                 byte[] content = new byte[sector.getInt()];
                 sector.get(content);
@@ -59,7 +61,13 @@ final class DiskSectorFile implements SectorFile {
                 .putInt(content.length)
                 .put(content);
         sector.putInt(CHECKSUM_OFFSET, Segment.computeChecksum(sector.array(), CHECKSUM_OFFSET));
-        writeQueue.submit(() -> tryWriteSector(sector), callback);
+        if (!exists) {
+            exists = true;
+            writeQueue.submit(() -> tryAction(() -> createFile(sector)), callback);
+            return;
+        }
+        Optional<IOException> failure = tryAction(() -> openFile().write(sequenceNumber % 2 * SECTOR_BYTES, sector));
+        writeQueue.submit(() -> failure.or(() -> tryAction(() -> openFile().sync())), callback);
     }
 
     private static Optional<ByteBuffer> readSector(DiskFile source, long index) throws IOException {
@@ -70,17 +78,16 @@ final class DiskSectorFile implements SectorFile {
         return isIntact ? Optional.of(sector.flip()) : Optional.empty();
     }
 
-    private Optional<IOException> tryWriteSector(ByteBuffer sector) {
+    private DiskFile openFile() throws IOException {
+        if (file == null) {
+            file = disk.open(fileName);
+        }
+        return file;
+    }
+
+    private static Optional<IOException> tryAction(IoQueue.Action action) {
         try {
-            if (file == null && disk.exists(fileName)) {
-                file = disk.open(fileName);
-            }
-            if (file == null) {
-                createFile(sector);
-            } else {
-                file.write(sector.getLong(0) % 2 * SECTOR_BYTES, sector);
-                file.sync();
-            }
+            action.run();
             return Optional.empty();
         } catch (IOException exception) {
             return Optional.of(exception);

@@ -88,14 +88,16 @@ public final class LogSeal {
         }
     }
 
-    /** Runs {@code onDurable} when all records appended so far are durable and sealed. Act on a record only then. */
+    /**
+     * Runs {@code onDurable} when all records appended so far and their seal are durable. The seal is written, but not yet
+     * fsynced, before later waiters of {@link RecordLog#awaitDurable} run.
+     */
     public void update(Runnable onDurable) {
         log.awaitDurable(() -> {
             waiters.add(onDurable);
             if (!isWriting) {
                 isWriting = true;
-                // Deferred, so that the waiters of one group commit share one write.
-                environment.execute(this::writeSeal);
+                writeSeal();
             }
         });
     }

@@ -13,6 +13,10 @@ public interface SectorFile {
      */
     Optional<byte[]> read();
 
-    /** Requires an earlier {@link #read}. Passes an I/O error to {@code callback} instead of halting the environment. */
+    /**
+     * Requires an earlier {@link #read}, and the success of each earlier write. If the file exists, {@code content} survives a
+     * crash of the process from the return on. It survives a power loss once {@code callback} runs, which receives an I/O error
+     * instead of the environment halting.
+     */
     void write(byte[] content, Consumer<Optional<IOException>> callback);
 }
