@@ -5,7 +5,7 @@ info:
   description: |
     Takes payments for a merchant, and reports their settlement. Amounts are integers in minor units.
     A request's amount is below 2^53. A larger number in a response is a decimal string, so that no parser rounds it.
-    Any gateway of the acquirer serves any request, and every request may be repeated.
+    Any gateway of the acquirer serves any request, and every request is safe to repeat; observe `Retry-After`.
     integration-guide.md and back-office.md explain the flow and list the limits.
 servers:
   - url: https://{host}:{port}
@@ -136,7 +136,7 @@ paths:
                   status:
                     type: string
                     enum: [refunded, refund_owed]
-                    description: "`refunded` means that the shopper is certain to get the money. `refund_owed` means that the payment has an `owed_amount`."
+                    description: "`refunded` means that the shopper is certain to get the money. `refund_owed` means that the payment has an `owed_amount`, or that servers which are not yet upgraded cannot tell."
                   refunded_amount: {$ref: "#/components/schemas/RefundedAmount"}
                   owed_amount: {$ref: "#/components/schemas/OwedAmount"}
         default: {$ref: "#/components/responses/Error"}
@@ -200,11 +200,11 @@ paths:
                 additionalProperties: false
                 properties:
                   merchant: {$ref: "#/components/schemas/Hex"}
-                  balance: {type: integer, format: int64, description: Includes unconfirmed batches.}
-                  available_balance: {type: integer, format: int64, description: The part of `balance` that the merchant can move.}
-                  reserved_balance: {type: integer, format: int64, description: The part of `balance` that funds reversals and refunds.}
+                  balance: {$ref: "#/components/schemas/Sum", description: Includes unconfirmed batches.}
+                  available_balance: {$ref: "#/components/schemas/Sum", description: The part of `balance` that the merchant can move.}
+                  reserved_balance: {$ref: "#/components/schemas/Sum", description: The part of `balance` that funds reversals and refunds.}
                   next_release_time: {type: string, format: date-time, description: When a part of `reserved_balance` next becomes available. Absent while that waits for the replacement of a revoked reversal key.}
-                  refund_debt: {type: integer, format: int64, description: What the merchant owes to shoppers and has not funded.}
+                  refund_debt: {$ref: "#/components/schemas/Sum", description: What the merchant owes to shoppers and has not funded.}
                   claims:
                     type: object
                     description: The sums over all payments to the merchant that became claims.
@@ -212,9 +212,9 @@ paths:
                     additionalProperties: false
                     properties:
                       claim_count: {type: integer, format: int64}
-                      claimed_amount: {type: integer, format: int64, description: What the shoppers' locks did not pay.}
-                      bond_paid_amount: {type: integer, format: int64, description: What bonds have paid of that.}
-                      outstanding_amount: {type: integer, format: int64, description: What is neither paid nor canceled by a reversal.}
+                      claimed_amount: {$ref: "#/components/schemas/Sum", description: What the shoppers' locks did not pay.}
+                      bond_paid_amount: {$ref: "#/components/schemas/Sum", description: What bonds have paid of that.}
+                      outstanding_amount: {$ref: "#/components/schemas/Sum", description: What is neither paid nor canceled by a reversal.}
                   reversal_key_registered: {type: boolean, description: Whether the account's reversal key is this acquirer's.}
                   sealed_height: {type: integer, format: int64}
                   confirmed_height: {type: integer, format: int64}
@@ -324,7 +324,7 @@ paths:
                 properties:
                   payout_id: {$ref: "#/components/schemas/Text"}
                   status: {type: string, enum: [paid, incomplete]}
-                  paid_amount: {type: integer, format: int64}
+                  paid_amount: {$ref: "#/components/schemas/Sum"}
                   repeated: {type: boolean, description: Whether an earlier request had started this payout.}
                   transfers:
                     type: array
@@ -420,6 +420,7 @@ components:
               - $ref: "#/components/schemas/Error"
     Hex: {type: string, pattern: "^[0-9a-f]+$"}
     Amount: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
+    Sum: {type: [integer, string], pattern: "^[0-9]{16,}$", description: A decimal string from 2^53 on.}
     Text: {type: string, minLength: 1, maxLength: 255}
     OrderReference:
       type: object
@@ -454,7 +455,7 @@ components:
         size: {type: integer}
         collusion_threshold: {type: integer, description: The operators that a double spend needs.}
         tolerated_failures: {type: integer, description: The unconvicted operators that may be down.}
-        min_bond_cover: {type: integer, format: int64, description: The least that the bonds of such colluders hold beyond their pending claims.}
+        min_bond_cover: {$ref: "#/components/schemas/Sum", description: The least that the bonds of such colluders hold beyond their pending claims.}
         members:
           type: array
           items:
@@ -465,9 +466,9 @@ components:
               name: {type: string}
               key: {$ref: "#/components/schemas/Hex"}
               convicted: {type: boolean}
-              bond: {type: integer, format: int64}
-              pending_claim_amount: {type: integer, format: int64}
-              paid_claim_amount: {type: integer, format: int64}
+              bond: {$ref: "#/components/schemas/Sum"}
+              pending_claim_amount: {$ref: "#/components/schemas/Sum"}
+              paid_claim_amount: {$ref: "#/components/schemas/Sum"}
     PaymentId:
       type: string
       pattern: "^[0-9]+-[0-9a-f]{32}$"
