@@ -8,8 +8,8 @@
 its lock had a signed coin, which merges also cause.
 
 **Fix.** The call ignores interrupts and leaves the flag set. Deleting the request only after the caller has the result was considered, but two concurrent equal calls would then
-share one lock. A request now ends when a payment or a transfer to another key uses its lock or follows a move of its coins, or the ledger refuses it.
-Counting only the lock itself left the request for ever after a merge, and dropped a later top-up. TypeScript's own fundings use no request.
+share one lock. A request now follows its coins through merges and renewals. It ends when a payment or a transfer to another key uses one of those locks, or the ledger refuses it.
+Counting only the funded lock left the request for ever after a merge, and dropped a later top-up. Counting every payment after a merge locked the amount twice. TypeScript's own fundings use no request.
 
 **Cost.** An interrupted call lasts until its own timeout. The Java checkpoint has version 5.
 

@@ -6,9 +6,11 @@
 
 **Cause.** Renewals and merges ignored who had queued a reclaim.
 
-**Fix.** They skip the locks that the user has reclaimed.
+**Fix.** A lock that the user has reclaimed is not renewed. It is merged, or leaves its committee, only with other reclaimed locks. The new lock has their earliest
+fallback time, and the same synchronization queues its reclaim.
 
-**Cost.** More than eight such locks cannot pay one amount together, and they stay in a compromised committee. That is an open bug; a move that keeps the
-fallback time and the reclaim would fix it.
+The first attempt excluded such locks from every move. Another tester (a model) showed that more than eight could then not pay one amount.
 
-**Tests.** `WalletLifeCycleTest.maintenanceNeitherRenewsNorMergesReclaimedLocks`, `wallet-lifecycle.test.ts`.
+**Cost.** Merged coins can return earlier than their own lock would have. If the wallet goes off between a move and its reclaim, it queues the reclaim when it is next online.
+
+**Tests.** `WalletLifeCycleTest.maintenanceDoesNotUndoAReclaim` and `paysItsBalanceFromMoreReclaimedLocksThanOneSpendTakes`, `wallet-lifecycle.test.ts`.

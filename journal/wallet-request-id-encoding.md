@@ -7,8 +7,9 @@
 **Cause.** UTF-8 encoders replace an unpaired surrogate.
 
 **Fix.** Such an ID is refused. So is a new ID with invisible characters or a space at either end, which a copy from a page adds; a stored one is still recognized. An ID that
-0.3.0 stored with a replacement is recognized in that form, because it cannot be told from an ID that really has `?` (Java) or U+FFFD (Node.js) there.
+0.3.0 stored with `?` (Java) or U+FFFD (Node.js) for a surrogate is recognized too: refusing it at first made a pending transfer look unsent. A new ID with that
+character gets another key prefix, so that no surrogate matches it.
 
 **Cost.** Some IDs that worked are refused.
 
-**Tests.** `WalletRetryTest.requestIdKeepsItsIdentityOrIsRefused`, `wallet-retry.test.ts`.
+**Tests.** `WalletRetryTest.requestIdKeepsItsIdentityOrIsRefused`, `RequestTableTest`, `wallet-retry.test.ts`, `stored-data.test.ts`.

@@ -33,7 +33,9 @@ import {
   lockProofCodec,
   lockTermsCodec,
   type Payee,
+  type ProvenLock,
   payeeCodec,
+  provenLockCodec,
   type Spend,
   signedHeaderCodec,
   spendCodec,
@@ -49,6 +51,7 @@ const STATUS_POLL_MILLIS = 5_000;
 export const MAX_KNOWN_LOCKS = 4096;
 export const MAX_NEW_LOCKS = 64;
 const MAX_QUERY_SPENDS = 64;
+const MAX_QUERY_LOCKS = 256;
 const FIRST_REFUSAL_ID = 32;
 const EFFECTS = [
   "applied",
@@ -266,6 +269,11 @@ const METHODS = {
       newLocks: list(lockStatusCodec),
     }),
   },
+  proveLocks: {
+    id: 347,
+    request: list(hashCodec, MAX_QUERY_LOCKS),
+    response: list(optional(provenLockCodec)),
+  },
   getRegistry: {
     id: 339,
     request: empty,
@@ -445,6 +453,16 @@ export class Ledger {
   /** Waits up to `waitMillis` for a provable lock that is not in `knownLocks`, or for another returned total. */
   watchFunds(query: ReturnType<typeof METHODS.watchFunds.request.read>): Promise<Funds> {
     return this.#call(this.#network.getOwnerPartition(query), METHODS.watchFunds, query, query.waitMillis);
+  }
+
+  /** Returns the signed proofs that the ledger has for these locks of one owner and committee. */
+  async proveLocks(terms: Pick<LockTerms, "committeeId" | "owner">, lockIds: readonly Hex[]): Promise<ProvenLock[]> {
+    const provenLocks: ProvenLock[] = [];
+    for (const chunk of splitIntoChunks(lockIds, MAX_QUERY_LOCKS)) {
+      const answers = await this.#call(this.#network.getOwnerPartition(terms), METHODS.proveLocks, chunk);
+      provenLocks.push(...answers.filter((answer) => answer !== undefined));
+    }
+    return provenLocks;
   }
 
   async getSpendStatus(spend: Spend) {

@@ -1,7 +1,7 @@
 import type { Hex } from "./codec.js";
 import { type Funds, type Ledger, MAX_KNOWN_LOCKS, MAX_NEW_LOCKS } from "./ledger.js";
 import type { Network } from "./network.js";
-import { computeLockId, type LockProof } from "./objects.js";
+import { computeLockId, type Lock, type LockProof } from "./objects.js";
 import type { WalletState } from "./wallet-state.js";
 
 /** Reads the signed proofs of an owner's new locks, and its return balances. */
@@ -24,12 +24,30 @@ export class ArrivalReader {
     }
   }
 
+  /** If true, a query may not name every known lock, so the ledger can answer at once and leave out new locks. */
+  get isAtLockLimit(): boolean {
+    return this.#listKnownLockIds().size >= MAX_KNOWN_LOCKS;
+  }
+
+  /** Reads the signed proofs of those of `locks` that `readFunds` can have left out. */
+  async readRemainingProofs(locks: readonly Lock[]): Promise<void> {
+    if (!this.isAtLockLimit) return;
+    const { networkId } = this.network;
+    const knownIds = this.#listKnownLockIds();
+    for (const committeeId of new Set(locks.map(({ terms }) => terms.committeeId))) {
+      const lockIds = locks
+        .filter(({ terms }) => terms.committeeId === committeeId)
+        .map((lock) => computeLockId(networkId, lock))
+        .filter((lockId) => !knownIds.has(lockId));
+      for (const { lock, proof } of await this.ledger.proveLocks({ committeeId, owner: this.owner }, lockIds)) {
+        this.proofs.set(computeLockId(networkId, lock), proof);
+      }
+    }
+  }
+
   /** The ledger answers as soon as money arrives, and otherwise after `waitMillis`. */
   async watchFunds(committeeId: number, waitMillis: number): Promise<{ funds: Funds; hasArrival: boolean }> {
-    const provenIds = [...this.state.locks.entries].flatMap(([id, { proof }]) =>
-      proof && "lockNumber" in proof ? id : [],
-    );
-    const knownLocks = [...new Set([...provenIds, ...this.proofs.keys()])].slice(0, MAX_KNOWN_LOCKS);
+    const knownLocks = [...this.#listKnownLockIds()].slice(0, MAX_KNOWN_LOCKS);
     const knownReturnedTotal = this.#returnedTotalsByCommittee.get(committeeId) ?? 0n;
     const funds = await this.ledger.watchFunds({
       committeeId,
@@ -43,5 +61,12 @@ export class ArrivalReader {
       if (proof !== undefined) this.proofs.set(computeLockId(this.network.networkId, lock), proof);
     }
     return { funds, hasArrival: funds.newLocks.length > 0 || funds.returnedTotal !== knownReturnedTotal };
+  }
+
+  #listKnownLockIds(): Set<Hex> {
+    const provenIds = [...this.state.locks.entries].flatMap(([id, { proof }]) =>
+      proof && "lockNumber" in proof ? id : [],
+    );
+    return new Set([...provenIds, ...this.proofs.keys()]);
   }
 }

@@ -4,7 +4,7 @@ import { amountCodec, computeLockId } from "./objects.js";
 import type { Change } from "./store.js";
 import type { WalletContext } from "./wallet-context.js";
 import { WalletError } from "./wallet-error.js";
-import { isDueForRenewal } from "./wallet-renewal.js";
+import { isDueForRenewal, listQueuedLockIds } from "./wallet-renewal.js";
 import {
   computeFundedLock,
   createAmountKey,
@@ -14,7 +14,7 @@ import {
   markAnswered,
   type RequestOptions,
 } from "./wallet-requests.js";
-import { getMaximum, getMinimum } from "./wallet-state.js";
+import { getMaximum, getMinimum, listMoveTargets } from "./wallet-state.js";
 
 function requireApplied(outcome: LedgerOutcome, amount: bigint): void {
   if (outcome === "insufficient_funds") {
@@ -51,7 +51,9 @@ export class LockFunder {
           ]);
         }
         const outcome = await this.#submitFunding(funding);
-        await (requestId === undefined ? state.write([requests.delete(requestKey)]) : markAnswered(state, requestKey));
+        await (requestId === undefined
+          ? state.write(deleteAmountRequest(network.networkId, state, computeFundedLock(network.networkId, funding)))
+          : markAnswered(state, requestKey));
         requireApplied(outcome, amount);
         return this.#computeLockId(funding);
       }),
@@ -73,12 +75,14 @@ export class LockFunder {
     const { network, state } = context;
     for (const { lock, spentAmount, state: lockState } of statuses) {
       const lockId = computeLockId(network.networkId, lock);
+      if (state.withdrawals.entries.has(lockId)) continue;
       const isDue = lockState === "open" && isDueForRenewal(context, lock.terms);
       if (isDue || (state.relocks.entries.has(lockId) && lockState !== "reclaimed")) {
         await state.write(state.relocks.update(lockId, { ...lock.terms, amount: lock.amount - spentAmount }));
       }
       if (isDue) await this.queueReclaims([lockId]);
     }
+    await this.#queueWithdrawals(statuses);
     for (const [lockId, { amount, fallbackTimeMillis }] of [...state.relocks.entries]) {
       const isCredited =
         state.clock.timeMillis >= fallbackTimeMillis + (network.confirmationDepth + 3n) * network.batchIntervalMillis;
@@ -89,10 +93,13 @@ export class LockFunder {
     }
   }
 
-  /** A queued reclaim without an entry in `relocks` is the user's, so maintenance leaves its lock and its amount alone. */
+  /** A queued reclaim without an entry in `relocks` is the user's, so maintenance neither renews its lock nor locks its amount again. */
   async reclaimLocks(): Promise<Hex[]> {
-    const { state } = this.context;
-    await state.write([...state.relocks.entries.keys()].map((lockId) => state.relocks.delete(lockId)));
+    const { network, state } = this.context;
+    await state.write([
+      ...[...state.relocks.entries.keys()].map((lockId) => state.relocks.delete(lockId)),
+      ...[...listMoveTargets(network.networkId, state)].map(([lockId]) => state.withdrawals.set(lockId, true)),
+    ]);
     return this.queueReclaims([...state.locks.entries.keys()]);
   }
 
@@ -111,6 +118,18 @@ export class LockFunder {
       }
     }
     return queuedLockIds;
+  }
+
+  /** An entry of `withdrawals` ends once `statuses` shows its reclaim, or its move has failed. */
+  async #queueWithdrawals(statuses: readonly LockStatus[]): Promise<void> {
+    const { network, state } = this.context;
+    const lockIds = [...state.withdrawals.entries.keys()];
+    if (lockIds.length === 0) return;
+    await this.queueReclaims(lockIds);
+    const targets = listMoveTargets(network.networkId, state);
+    const queuedIds = listQueuedLockIds(network.networkId, statuses);
+    const isFinished = (id: Hex) => (state.locks.entries.has(id) ? queuedIds.includes(id) : !targets.has(id));
+    await state.write(lockIds.filter(isFinished).map((lockId) => state.withdrawals.delete(lockId)));
   }
 
   #computeLockId(funding: SignedOperation): Hex {

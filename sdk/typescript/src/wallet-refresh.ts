@@ -17,7 +17,15 @@ import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
 import { WalletError } from "./wallet-error.js";
 import { expireRequests } from "./wallet-requests.js";
-import { getMaximum, getMinimum, getSpend, listHeldInputs, paysOwner, type WalletState } from "./wallet-state.js";
+import {
+  findOwnNewLock,
+  getMaximum,
+  getMinimum,
+  getSpend,
+  listHeldInputs,
+  paysOwner,
+  type WalletState,
+} from "./wallet-state.js";
 
 const RETENTION_MILLIS = 24n * 3_600_000n;
 const PAYING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "claimed"];
@@ -140,6 +148,7 @@ export class Refresh {
       const status = listedIds.has(lockId) ? undefined : await this.ledger.getLock(lock.terms, lockId);
       if (status !== undefined) statuses.push(status);
     }
+    await this.context.arrivals.readRemainingProofs(statuses.map(({ lock }) => lock));
     const signedProofs = new Map(this.context.arrivals.proofs);
     this.context.arrivals.proofs.clear();
     for (const status of statuses) {
@@ -156,11 +165,9 @@ export class Refresh {
   }
 
   #addOwnNewLock(spend: Spend, { certificate }: SpendDetails): Change[] {
-    if (spend.payee.kind !== "lock" || !paysOwner(spend) || certificate?.outcome !== "settled") return [];
-    const { networkId } = this.network;
-    const fundingId = computeSpendId(networkId, spend);
-    const lock = { terms: spend.payee.terms, amount: sumAmounts(spend.inputs), fundingId };
-    const lockId = computeLockId(networkId, lock);
+    const target = findOwnNewLock(this.network.networkId, spend);
+    if (target === undefined || certificate?.outcome !== "settled") return [];
+    const [lockId, lock] = target;
     const { locks } = this.state;
     return locks.entries.has(lockId) ? [] : [locks.set(lockId, { lock, proof: undefined, nextOffset: 0n })];
   }

@@ -1,16 +1,25 @@
+import type { Hex } from "./codec.js";
 import type { LockStatus } from "./ledger.js";
 import { type Committee, computeLockId, type Lock, type LockTerms, sumAmounts } from "./objects.js";
+import { computeBackoffMillis, Deadline, sleep } from "./retry.js";
 import { sumUnspentCoins } from "./wallet-balance.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
 import { listMovingRanges, listSpendableRanges, planSpends, type Selection, sumRanges } from "./wallet-selection.js";
-import { getSpend, paysOwner, type WalletState } from "./wallet-state.js";
+import { findOwnNewLock, getMinimum, getSpend, listMoveTargets, paysOwner, type WalletState } from "./wallet-state.js";
 import type { TransferSender } from "./wallet-transfers.js";
+
+const NEW_LOCK_TIMEOUT_MILLIS = 2_000;
 
 /** Returns whether a lock is in the last quarter of its spendable life, or past it. */
 export function isDueForRenewal(context: WalletContext, { fallbackTimeMillis }: LockTerms): boolean {
   const { lockLifetimeMillis, acceptMarginMillis } = context.network;
   return fallbackTimeMillis - context.computeMinFallbackTime() <= (lockLifetimeMillis - acceptMarginMillis) / 4n;
+}
+
+/** Returns the IDs of the locks whose reclaim is queued. */
+export function listQueuedLockIds(networkId: Hex, statuses: readonly LockStatus[]): Hex[] {
+  return statuses.filter(({ state }) => state === "reclaim_queued").map(({ lock }) => computeLockId(networkId, lock));
 }
 
 /** Top-ups and received locks, which have a history entry, are left out, so that a stranger cannot delay a renewal. */
@@ -23,25 +32,22 @@ function listUnprovenOwnLocks({ history, locks }: WalletState): Lock[] {
 /**
  * Moves coins into a new lock if their lock is due for renewal, if their committee is closed or compromised, or if they
  * are in too many locks or committees for one spend. Moving coins cannot pay, so at most half of the funds move at once.
- * A lock that the user has reclaimed stays.
+ * A lock that the user has reclaimed is not renewed, and moves only with other reclaimed ones, under their earliest fallback time.
+ * Returns whether the ledger has such a new lock, whose reclaim is not queued yet.
  */
 export async function renewLocks(
   transfers: TransferSender,
   committees: Committees,
   statuses: readonly LockStatus[],
-): Promise<void> {
+): Promise<boolean> {
   const { context } = transfers;
-  const { owner, state } = context;
+  const { network, owner, state } = context;
   const withdrawnIds = new Set(
-    statuses
-      .filter((status) => status.state === "reclaim_queued")
-      .map(({ lock }) => computeLockId(context.network.networkId, lock))
-      .filter((lockId) => !state.relocks.entries.has(lockId)),
+    listQueuedLockIds(network.networkId, statuses).filter((lockId) => !state.relocks.entries.has(lockId)),
   );
-  const listRanges = () =>
-    listSpendableRanges(state.locks.entries, context.computeMinFallbackTime()).filter(
-      ({ input }) => !withdrawnIds.has(input.lockId),
-    );
+  const isWithdrawn = ({ input }: Selection) =>
+    withdrawnIds.has(input.lockId) || state.withdrawals.entries.has(input.lockId);
+  const listRanges = () => listSpendableRanges(state.locks.entries, context.computeMinFallbackTime());
   const planMoves = (target: Committee) => {
     const ownSpends = [...state.payments.entries.values()].map(getSpend).filter(paysOwner);
     const movingAmount = ownSpends.reduce(
@@ -51,22 +57,55 @@ export async function renewLocks(
     const holdsMost = committees.registry.committees.every(
       ({ id }) => context.sumSpendableIn(id) <= context.sumSpendableIn(target.id),
     );
-    const shouldMove = (terms: LockTerms) => {
-      const isRequested = isDueForRenewal(context, terms) || (holdsMost && terms.committeeId !== target.id);
+    const shouldMove = (range: Selection) => {
+      const { terms } = range.provenLock.lock;
+      const isRequested =
+        (!isWithdrawn(range) && isDueForRenewal(context, terms)) || (holdsMost && terms.committeeId !== target.id);
       return committees.shouldMove(committees.getCommittee(terms.committeeId), target, owner, isRequested);
     };
-    return planSpends(listMovingRanges(listRanges(), shouldMove), (sumRanges(listRanges()) - movingAmount + 1n) / 2n);
+    const groups = [listRanges().filter((range) => !isWithdrawn(range)), listRanges().filter(isWithdrawn)];
+    const [renewed = [], withdrawn = []] = listMovingRanges(groups, shouldMove);
+    const budget = (sumRanges(listRanges()) - movingAmount + 1n) / 2n;
+    return [...planSpends(renewed, budget), ...planSpends(withdrawn, budget - sumRanges(renewed))];
   };
   const target = await committees.findCommittee(
     owner,
     (committee) => planMoves(committee).length === 0,
     ({ id }) => context.sumSpendableIn(id),
   );
-  if (target === undefined || planMoves(target).length === 0) return;
+  if (target === undefined || planMoves(target).length === 0) return false;
   const terms = await context.createTerms(owner, target);
   // A payment may take planned coins while an earlier move is being signed.
   const isUnsigned = ({ input }: Selection) => state.locks.entries.get(input.lockId)?.nextOffset === input.offset;
-  await Promise.all(
-    planMoves(target).map((move) => transfers.sendInputs(() => (move.every(isUnsigned) ? move : undefined), terms)),
-  );
+  const sendMove = (move: readonly Selection[]) => {
+    const fallbackTimeMillis = move
+      .filter(isWithdrawn)
+      .map(({ provenLock }) => provenLock.lock.terms.fallbackTimeMillis)
+      .reduce(getMinimum, terms.fallbackTimeMillis);
+    return transfers.sendInputs(
+      () => (move.every(isUnsigned) ? move : undefined),
+      { ...terms, fallbackTimeMillis },
+      (spend) => {
+        const [lockId] = findOwnNewLock(network.networkId, spend) ?? [];
+        return lockId && move.some(isWithdrawn) ? [state.withdrawals.set(lockId, true)] : [];
+      },
+    );
+  };
+  await Promise.all(planMoves(target).map(sendMove));
+  return awaitWithdrawnLocks(context);
+}
+
+/** Waits briefly for the new locks of reclaimed coins, because the wallet may then stay off. Returns whether the ledger has any. */
+async function awaitWithdrawnLocks({ ledger, network, state }: WalletContext): Promise<boolean> {
+  const deadline = new Deadline(NEW_LOCK_TIMEOUT_MILLIS);
+  let hasLock = false;
+  for (const [lockId, { terms }] of listMoveTargets(network.networkId, state)) {
+    if (!state.withdrawals.entries.has(lockId)) continue;
+    for (let attemptIndex = 0; (await ledger.getLock(terms, lockId)) === undefined; attemptIndex++) {
+      if (deadline.remainingMillis === 0) return hasLock;
+      await sleep(computeBackoffMillis(attemptIndex));
+    }
+    hasLock = true;
+  }
+  return hasLock;
 }

@@ -1,10 +1,10 @@
 import { encode, type Hex, varint } from "./codec.js";
 import { computeHash } from "./crypto.js";
 import { computeOperationId, type SignedOperation } from "./ledger.js";
-import { computeLockId, type Lock } from "./objects.js";
+import { computeLockId, type Lock, type Spend } from "./objects.js";
 import type { Change } from "./store.js";
 import { WalletError } from "./wallet-error.js";
-import type { WalletState } from "./wallet-state.js";
+import { findOwnNewLock, listMoveTargets, type WalletState } from "./wallet-state.js";
 
 const MAX_REQUEST_ID_LENGTH = 64;
 /** As `InvisibleCharacters` in Java: spaces and the joiners U+200C and U+200D are allowed only inside an ID. */
@@ -26,19 +26,22 @@ export function createRequestKey({ requests }: WalletState, requestId: string | 
     throw new RangeError(`requestId must be a string of 1 to ${MAX_REQUEST_ID_LENGTH} characters, got "${requestId}"`);
   }
   const requestKey = `requestId=${requestId}`;
-  if (requests.entries.has(requestKey)) return requestKey;
+  // In Node.js, version 0.3.0 stored every unpaired surrogate as U+FFFD.
+  const replacedKey = requestKey.replace(/\p{Surrogate}/gu, "\uFFFD");
+  const storedKey = [requestKey, replacedKey].find((key) => requests.entries.has(key));
+  if (storedKey !== undefined) return storedKey;
   const invisible = INVISIBLE_PATTERN.exec(requestId);
   if (invisible !== null) {
     const codePoint = invisible[0].codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0");
     throw new RangeError(`requestId has the invisible character U+${codePoint} at index ${invisible.index}`);
   }
-  // UTF-8 replaces every unpaired surrogate, so the store would not keep the ID.
-  if (/\p{Surrogate}/u.test(requestId)) {
+  if (replacedKey !== requestKey) {
     throw new RangeError(
-      "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character. If version 0.3.0 took this ID, that request may complete: repeat it with U+FFFD in place of the surrogate",
+      "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character",
     );
   }
-  return requestKey;
+  // The prefix keeps a new ID with U+FFFD from being taken for one of version 0.3.0.
+  return requestId.includes("\uFFFD") ? `literal ${requestKey}` : requestKey;
 }
 
 /** Returns the key of a funding without a request ID. */
@@ -47,22 +50,35 @@ export function createAmountKey(amount: bigint): string {
 }
 
 /** Forgets the request without an ID that has funded `lock`, so that an equal call is a new funding. */
-export function deleteAmountRequest(networkId: Hex, { requests }: WalletState, lock: Lock): Change[] {
+export function deleteAmountRequest(networkId: Hex, { requests, movedLockIds }: WalletState, lock: Lock): Change[] {
   const requestKey = createAmountKey(lock.amount);
   const funding = requests.entries.get(requestKey)?.funding;
   return funding && computeFundedLock(networkId, funding).fundingId === lock.fundingId
-    ? [requests.delete(requestKey)]
+    ? [requests.delete(requestKey), movedLockIds.delete(requestKey)]
     : [];
 }
 
-/** Call this after a payment. Once maintenance has moved a funded lock's coins, any payment counts as one from that lock. */
-export function forgetUsedFundings(networkId: Hex, state: WalletState): Change[] {
-  return [...state.requests.entries.values()].flatMap(({ funding, answeredAtMillis }) => {
+/**
+ * Call this once the wallet tracks `spend`. A move takes the request of a funding without an ID along, and a payment from its
+ * coins ends it. Once the coins have left through a return balance or the account, any payment may be from them.
+ */
+export function trackFundedCoins(networkId: Hex, state: WalletState, spend: Spend): Change[] {
+  const canHoldUnsignedCoins = (lockId: Hex) => {
+    const record = state.locks.entries.get(lockId);
+    return record ? record.nextOffset < record.lock.amount : listMoveTargets(networkId, state).has(lockId);
+  };
+  const [targetId] = findOwnNewLock(networkId, spend) ?? [];
+  return [...state.requests.entries].flatMap(([requestKey, { funding, answeredAtMillis }]) => {
     if (funding === undefined || answeredAtMillis !== undefined) return [];
     const lock = computeFundedLock(networkId, funding);
-    return state.locks.entries.get(computeLockId(networkId, lock))?.nextOffset === 0n
-      ? []
-      : deleteAmountRequest(networkId, state, lock);
+    if (requestKey !== createAmountKey(lock.amount)) return [];
+    const movedIds = state.movedLockIds.entries.get(requestKey) ?? [];
+    const lockIds = [computeLockId(networkId, lock), ...movedIds];
+    const isSource = spend.inputs.some(({ lockId }) => lockIds.includes(lockId));
+    if (targetId === undefined) {
+      return isSource || !lockIds.some(canHoldUnsignedCoins) ? deleteAmountRequest(networkId, state, lock) : [];
+    }
+    return isSource ? state.movedLockIds.set(requestKey, [...movedIds.filter(canHoldUnsignedCoins), targetId]) : [];
   });
 }
 

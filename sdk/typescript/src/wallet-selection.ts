@@ -1,6 +1,6 @@
 import { type Hex, VARINT_LIMIT } from "./codec.js";
 import { splitIntoChunks } from "./ledger.js";
-import { type Input, type LockTerms, MAX_INPUT_COUNT, type ProvenLock, sumAmounts } from "./objects.js";
+import { type Input, MAX_INPUT_COUNT, type ProvenLock, sumAmounts } from "./objects.js";
 import { type CommitteePenalty, getMinimum, type LockRecord } from "./wallet-state.js";
 
 /** The largest locks, which a merge leaves alone. */
@@ -76,11 +76,20 @@ export function planSpends(ranges: readonly Selection[], maxAmount = VARINT_LIMI
   return spends;
 }
 
-/** Returns the ranges for which `shouldMove` holds, and the smallest others if those are too many for one spend. */
-export function listMovingRanges(ranges: readonly Selection[], shouldMove: (terms: LockTerms) => boolean): Selection[] {
-  const staying = ranges
-    .filter(({ provenLock }) => !shouldMove(provenLock.lock.terms))
-    .sort((a, b) => Number(b.input.amount - a.input.amount));
-  if (staying.length > MAX_LOCK_COUNT) staying.length = UNMERGED_LOCK_COUNT;
-  return ranges.filter((range) => !staying.includes(range));
+/**
+ * Returns, for each of `groups`, the ranges for which `shouldMove` holds, and its smallest others if all groups together have
+ * too many for one spend. Ranges of different groups are never merged.
+ */
+export function listMovingRanges(
+  groups: readonly Selection[][],
+  shouldMove: (range: Selection) => boolean,
+): Selection[][] {
+  const isFragmented = groups.flat().filter((range) => !shouldMove(range)).length > MAX_LOCK_COUNT;
+  return groups.map((ranges) => {
+    const staying = ranges
+      .filter((range) => !shouldMove(range))
+      .sort((a, b) => Number(b.input.amount - a.input.amount));
+    if (isFragmented && staying.length > UNMERGED_LOCK_COUNT + 1) staying.length = UNMERGED_LOCK_COUNT;
+    return ranges.filter((range) => !staying.includes(range));
+  });
 }

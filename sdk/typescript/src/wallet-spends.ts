@@ -15,7 +15,7 @@ import { describeShortage } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
 import { WalletError } from "./wallet-error.js";
 import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
-import { forgetUsedFundings } from "./wallet-requests.js";
+import { trackFundedCoins } from "./wallet-requests.js";
 import { listSpendableRanges, type Selection, selectInputs } from "./wallet-selection.js";
 
 /** Signs one spend at a time, so that no two overlap. A range is durable as used before its signature is returned. */
@@ -119,9 +119,7 @@ export class SpendSigner {
     } else if (payee.terms.owner !== owner) {
       changes.push(...state.history.addEntry({ id, kind: "sent", amount, counterparty: payee.terms.owner }));
     }
-    if (payee.kind === "account" || payee.terms.owner !== owner) {
-      changes.push(...forgetUsedFundings(network.networkId, state));
-    }
+    changes.push(...trackFundedCoins(network.networkId, state, spend));
     // A failed write also fails every later wait for durability.
     state.write(changes).catch(() => {});
     return payment;

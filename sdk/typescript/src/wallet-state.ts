@@ -14,6 +14,7 @@ import {
   transform,
   varint,
 } from "./codec.js";
+import { hashCodec } from "./crypto.js";
 import {
   type Interval,
   type Registry,
@@ -24,6 +25,8 @@ import {
 } from "./ledger.js";
 import {
   committeeIdCodec,
+  computeLockId,
+  computeSpendId,
   type Input,
   inputCodec,
   type Lock,
@@ -33,6 +36,7 @@ import {
   type Payment,
   type Spend,
   spendCodec,
+  sumAmounts,
 } from "./objects.js";
 import { paymentCodec } from "./payment-codec.js";
 import type { Change, Store } from "./store.js";
@@ -141,6 +145,10 @@ export class WalletState {
     readonly scans: Table<boolean>,
     /** By lock ID, what the wallet locks again after a reclaim that it has queued by itself. */
     readonly relocks: Table<{ amount: bigint; fallbackTimeMillis: bigint }>,
+    /** By ID, the new locks into which the user's reclaimed coins move, until their reclaim is queued. */
+    readonly withdrawals: Table<boolean>,
+    /** By the key of a funding without a request ID, the locks into which maintenance has moved its coins. */
+    readonly movedLockIds: Table<readonly Hex[]>,
     /** By range or lock ID, released or reclaimed coins on their way to the account, and the first batch that can credit them. */
     readonly releases: Table<{ amount: bigint; height: bigint }>,
     /** By lock ID, the fallback times of the locks into which the wallet has asked to move returns, until it holds them. */
@@ -167,6 +175,8 @@ export class WalletState {
       await Table.load(store, "restored/", bool),
       await Table.load(store, "scan/", bool),
       await Table.load(store, "relock/", prefixed(1, struct({ amount: varint, fallbackTimeMillis: varint }))),
+      await Table.load(store, "withdrawal/", prefixed(1, bool)),
+      await Table.load(store, "moved/", prefixed(1, list(hashCodec))),
       await Table.load(store, "release/", prefixed(1, struct({ amount: varint, height: varint }))),
       await Table.load(store, "return-lock/", prefixed(1, varint)),
       await Table.load(store, "refund-scan/", prefixed(1, bool)),
@@ -243,6 +253,23 @@ export function getSpend({ payment }: PaymentRecord): Spend {
 
 export function paysOwner({ payee, owner }: Spend): boolean {
   return (payee.kind === "account" ? payee.account : payee.terms.owner) === owner;
+}
+
+/** Returns the ID and the lock that `spend` creates for its own owner, or `undefined` for any other spend. */
+export function findOwnNewLock(networkId: Hex, spend: Spend): [Hex, Lock] | undefined {
+  if (spend.payee.kind !== "lock" || !paysOwner(spend)) return undefined;
+  const lock = {
+    terms: spend.payee.terms,
+    amount: sumAmounts(spend.inputs),
+    fundingId: computeSpendId(networkId, spend),
+  };
+  return [computeLockId(networkId, lock), lock];
+}
+
+/** Returns, by ID, the locks that the wallet's unfinished moves create. */
+export function listMoveTargets(networkId: Hex, { payments }: WalletState): Map<Hex, Lock> {
+  const targets = [...payments.entries.values()].map((record) => findOwnNewLock(networkId, getSpend(record)));
+  return new Map(targets.filter((target) => target !== undefined));
 }
 
 /** Returns the inputs of `spend` whose locks are not closed. */

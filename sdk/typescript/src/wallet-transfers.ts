@@ -13,6 +13,7 @@ import {
 import { validatePublicKey } from "./public-key.js";
 import { isRetryable, type RefusalCode } from "./refusals.js";
 import { Deadline } from "./retry.js";
+import type { Change } from "./store.js";
 import { CallError } from "./transport.js";
 import { verifyCertificate } from "./verifier.js";
 import type { Certificate } from "./votes.js";
@@ -55,7 +56,9 @@ export class TransferSender {
         await context.requireCommittee(committees, owner, isSource),
         timeMillis,
       );
-      const answer = (await this.sendInputs(select, terms, requestKey)) as TransferOutcome;
+      const answer = (await this.sendInputs(select, terms, (transfer) => [
+        context.state.requests.set(requestKey, { transfer, funding: undefined, answeredAtMillis: undefined }),
+      ])) as TransferOutcome;
       const spend = context.state.requests.entries.get(requestKey)?.transfer as Spend;
       return answer.kind === "refused" ? this.#readOutcome(spend, answer.code) : answer;
     };
@@ -73,18 +76,21 @@ export class TransferSender {
 
   /**
    * Returns `undefined` if `select`, which runs when no other spend is being signed, finds no inputs. A refusal is a gateway's and
-   * proves nothing, because that gateway holds the signed spend.
+   * proves nothing, because that gateway holds the signed spend. The result of `listOtherChanges` is stored with the spend.
    */
-  async sendInputs(select: () => readonly Selection[] | undefined, terms: LockTerms, requestKey?: string) {
+  async sendInputs(
+    select: () => readonly Selection[] | undefined,
+    terms: LockTerms,
+    listOtherChanges = (_: Spend): Change[] => [],
+  ) {
     const { state } = this.context;
     const nonce = generateHex(16);
     this.#sendingRecordKeys.add(nonce);
     try {
-      const payment = await this.spends.signTransfer(select, { kind: "lock", terms }, nonce, (signed) => {
-        const changes = state.trackPayment(nonce, signed, "transfer");
-        const request = { transfer: signed.signedSpend.spend, funding: undefined, answeredAtMillis: undefined };
-        return requestKey === undefined ? changes : [...changes, state.requests.set(requestKey, request)];
-      });
+      const payment = await this.spends.signTransfer(select, { kind: "lock", terms }, nonce, (signed) => [
+        ...state.trackPayment(nonce, signed, "transfer"),
+        ...listOtherChanges(signed.signedSpend.spend),
+      ]);
       return payment && (await this.#submitTransfer(nonce, payment));
     } finally {
       this.#sendingRecordKeys.delete(nonce);

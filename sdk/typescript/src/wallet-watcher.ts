@@ -92,6 +92,7 @@ export class WalletWatcher {
       const answer = await this.context.arrivals.watchFunds(committeeId, LONG_POLL_MILLIS).catch(() => undefined);
       if (answer?.hasArrival) this.wake();
       failureCount = answer === undefined ? failureCount + 1 : 0;
+      if (this.context.arrivals.isAtLockLimit) await sleepInBackground(MIN_DELAY_MILLIS);
       await sleepInBackground(computeBackoffMillis(failureCount, undefined, MAX_RECONNECT_DELAY_MILLIS));
     }
   }

@@ -180,7 +180,7 @@ export class Wallet {
       if (await releaseOverdueCoins(context, reading)) reading = await refresh();
       if (await lockReturns(context, committees, reading.fundsByCommittee)) reading = await refresh();
       await this.#transfers.submitPending();
-      await renewLocks(this.#transfers, committees, reading.statuses);
+      if (await renewLocks(this.#transfers, committees, reading.statuses)) reading = await refresh();
       await this.#funder.recycleLocks(reading.statuses);
       if (this.#watcher !== undefined) await collectReturns(context, reading.fundsByCommittee);
       await recordRefunds(context);

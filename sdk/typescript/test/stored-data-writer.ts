@@ -1,5 +1,5 @@
 // Prints a sample for stored-data.test.ts, written by the built SDK in SDK_DIRECTORY:
-//   node target/test/stored-data-writer.js SDK_DIRECTORY > test/stored-data/VERSION.json
+//   node target/test/stored-data-writer.js SDK_DIRECTORY [REQUEST_ID_AS_JSON] > test/stored-data/VERSION.json
 import { readdirSync, readFileSync, statSync } from "node:fs";
 import { join, resolve } from "node:path";
 import type { CallError, Transport } from "../src/transport.js";
@@ -36,7 +36,7 @@ async function runTap(amount: bigint, outcome: unknown): Promise<string> {
 const acceptedPayment = await runTap(100n, { kind: "accepted" });
 const failedPayment = await runTap(200n, { kind: "refused", code: "conflict" });
 servers.handlers[SUBMIT_PAYMENTS] = () => [{ kind: "pending" }];
-await wallet.send(ANCHORS.ledgerKey, 400n, { requestId: "order-1" });
+await wallet.send(ANCHORS.ledgerKey, 400n, { requestId: JSON.parse(process.argv[3] ?? '"order-1"') });
 await Promise.all([wallet.close(), terminal.close()]);
 
 const files = readdirSync(directory, { recursive: true, encoding: "utf8" })

@@ -83,17 +83,19 @@ for (const version of ["0.1.0", "0.2.0", "0.3.0"]) {
   });
 }
 
-test("a wallet of 0.3.0 keeps the request ID of its pending transfer", async (context) => {
-  const { directory, network, accepted } = extractSample(context, "0.3.0");
-  const transport = new MockNetwork();
-  const wallet = await Wallet.open(network, join(directory, "wallet"), { transport });
-  context.after(() => wallet.close());
-  for (const { lock } of accepted.locks) {
-    transport.statuses.push(createLockStatus(wallet.publicKey, lock.amount, lock.terms, lock.fundingId));
-  }
-  transport.startGateways();
+for (const [sampleName, requestId] of Object.entries({ "0.3.0": "order-1", "0.3.0-surrogate": "gift \uD83C" })) {
+  test(`the wallet of sample ${sampleName} keeps the request ID of its pending transfer`, async (context) => {
+    const { directory, network, accepted } = extractSample(context, sampleName);
+    const transport = new MockNetwork();
+    const wallet = await Wallet.open(network, join(directory, "wallet"), { transport });
+    context.after(() => wallet.close());
+    for (const { lock } of accepted.locks) {
+      transport.statuses.push(createLockStatus(wallet.publicKey, lock.amount, lock.terms, lock.fundingId));
+    }
+    transport.startGateways();
 
-  assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n, { requestId: "order-1" })).kind, "accepted");
-  assert.equal(wallet.getBalance().spendable, 9_300n);
-  assert.equal(transport.statuses[0]?.spentAmount, 400n);
-});
+    assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n, { requestId })).kind, "accepted");
+    assert.equal(wallet.getBalance().spendable, 9_300n);
+    assert.equal(transport.statuses[0]?.spentAmount, 400n);
+  });
+}

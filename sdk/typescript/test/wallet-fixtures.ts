@@ -30,6 +30,7 @@ export const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
 export const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
 export const [GET_STATUS, GET_MOVEMENTS] = [311, 329];
 export const GET_ANNOUNCEMENTS = 12;
+export const PROVE_LOCKS = 347;
 const FIRST_OPERATOR_PORT = 100;
 const { networkId } = ANCHORS;
 const OPERATOR_SIGNERS = Array.from({ length: 14 }, () => new SigningKey(generateHex(32)));

@@ -1,17 +1,18 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
+import { decode } from "../src/codec.js";
 import { generateHex } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
-import { type LockStatus, MAX_KNOWN_LOCKS, MAX_NEW_LOCKS } from "../src/ledger.js";
-import { computeLockId } from "../src/objects.js";
+import { type LockStatus, MAX_KNOWN_LOCKS, MAX_NEW_LOCKS, signedOperationCodec } from "../src/ledger.js";
+import { computeLockId, sumAmounts } from "../src/objects.js";
 import { WebCryptoSigner } from "../src/signer.js";
 import { verifyPayment } from "../src/verifier.js";
 import { Wallet } from "../src/wallet.js";
-import { expectFailure } from "./expected-failure.js";
 import { createDirectory } from "./fixtures.js";
 import {
   createInvoice,
   createLockStatus,
+  createReceipt,
   createWallet,
   EMPTY_ACCOUNT,
   GET_ACCOUNT_DETAILS,
@@ -20,6 +21,8 @@ import {
   GET_TIME,
   MockNetwork,
   NETWORK,
+  PROVE_LOCKS,
+  SUBMIT_OPERATIONS,
   SUBMIT_PAYMENTS,
   WATCH_FUNDS,
 } from "./wallet-fixtures.js";
@@ -147,10 +150,55 @@ test("a transfer can pay at once in a wallet with more locks than a query can na
     const newLocks = proven.filter((_, index) => !knownIds.has(lockIds[index] as string)).slice(0, MAX_NEW_LOCKS);
     return { isCollecting: false, returnBalance: 0n, returnedTotal: 0n, newLocks };
   };
+  transport.handlers[PROVE_LOCKS] = (ids: string[]) => ids.map((id) => proven[lockIds.indexOf(id)]);
 
-  const { spendable } = await wallet.synchronize();
+  assert.equal((await wallet.synchronize()).spendable, 1n);
+});
 
-  expectFailure("locks beyond a wallet's first 4,096 get no signed proof", () => assert.equal(spendable, 1n));
+/** Each lock has an earlier fallback time than a new one would get. */
+async function createReclaimedWallet(context: TestContext, lockCount: number) {
+  const created = await createWallet(context);
+  const { wallet, transport, statuses } = created;
+  transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => {
+    const { operation } = decode(signedOperationCodec, submission.subarray(1)).body;
+    for (const status of statuses) {
+      const lockId = computeLockId(NETWORK.networkId, status.lock);
+      if (operation.kind === "reclaim" && operation.lockId === lockId) status.state = "reclaim_queued";
+    }
+    return createReceipt(submission, "applied", 1);
+  };
+  statuses.push(...Array.from({ length: lockCount }, () => createLockStatus(wallet.publicKey, 100n)));
+  await wallet.synchronize();
+  await wallet.reclaim();
+  transport.sealBatches(HOUR_BATCHES);
+  transport.startGateways();
+  const sumReclaimed = (committeeId: number) =>
+    sumAmounts(
+      statuses
+        .filter(({ state, lock }) => state === "reclaim_queued" && lock.terms.committeeId === committeeId)
+        .filter(({ lock }) => lock.terms.fallbackTimeMillis === NETWORK.genesisTimeMillis + NETWORK.lockLifetimeMillis)
+        .map(({ lock, spentAmount }) => ({ amount: lock.amount - spentAmount })),
+    );
+  return { ...created, sumReclaimed };
+}
+
+test("reclaimed locks are merged apart from others, and keep their fallback time and their reclaim", async (context) => {
+  const { wallet, statuses, sumReclaimed } = await createReclaimedWallet(context, 6);
+  statuses.push(...Array.from({ length: 6 }, () => createLockStatus(wallet.publicKey, 100n)));
+  for (let count = 0; count < 5; count++) {
+    await wallet.synchronize();
+    assert.equal(sumReclaimed(0), 600n);
+  }
+
+  assert.equal(sumAmounts((await wallet.pay(createInvoice(1_200n))).signedSpend.spend.inputs), 1_200n);
+});
+
+test("reclaimed locks leave a compromised committee", async (context) => {
+  const { wallet, transport, sumReclaimed } = await createReclaimedWallet(context, 2);
+  transport.convictOperators(0, 1);
+  for (let count = 0; count < 3; count++) await wallet.synchronize();
+
+  assert.deepEqual([sumReclaimed(0), sumReclaimed(1)], [0n, 200n]);
 });
 
 test("a wallet sends from a newer lock when another expires while the ledger is unreachable", async (context) => {

@@ -110,6 +110,7 @@ test("a request ID keeps its identity or is refused", async (context) => {
   const restarted = await openAfterCrash();
   for (const requestId of requestIds) await restarted.send(ANCHORS.ledgerKey, 10n, { requestId });
 
+  await assert.rejects(restarted.send(ANCHORS.ledgerKey, 10n, { requestId: "\uD83Cgift" }), /unpaired surrogate/);
   assert.equal(restarted.getBalance().spendable, 930n);
 });
 
@@ -139,8 +140,8 @@ test("a transfer is refused once another spend has consumed its coins, which mer
   assert.deepEqual(await wallet.send(...ORDER), { spendId, kind: "refused", code: "conflict" });
 });
 
-for (const pays of [false, true]) {
-  test(`a funding without a request ID is forgotten after a payment but not after a merge, with pays=${pays}`, async (context) => {
+for (const paidAmount of [0n, 100n, 2_140n]) {
+  test(`a funding without an ID is forgotten only after a payment from its merged coins, with paidAmount=${paidAmount}`, async (context) => {
     const { wallet, transport, statuses } = await createWallet(context, 900n, 900n, 10n, 10n, 10n, 10n);
     transport.startGateways();
     transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => {
@@ -151,11 +152,11 @@ for (const pays of [false, true]) {
     await assert.rejects(wallet.fund(300n), { name: "CallError" });
     transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => createReceipt(submission, "applied", 1);
     await wallet.awaitPendingFunds();
-    if (pays) await wallet.pay(createInvoice(2_140n));
+    if (paidAmount > 0n) await wallet.pay(createInvoice(paidAmount));
 
     await wallet.fund(300n);
 
-    assert.equal(wallet.getBalance().pending, pays ? 300n : 0n);
+    assert.equal(wallet.getBalance().pending, paidAmount === 2_140n ? 300n : 0n);
   });
 }
 

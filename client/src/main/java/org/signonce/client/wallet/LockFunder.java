@@ -64,7 +64,7 @@ final class LockFunder {
                 ledger.signOperation(new Operation.FundLocks(List.of(new LockOrder(terms, amount))), key);
         state.fundings.put(funding.id(), funding);
         if (requestKey != null) {
-            state.requests.addRequest(requestKey, new RequestTable.Request(funding, false));
+            state.requests.addRequest(requestKey, new RequestTable.Request(funding, false, List.of()));
         }
         store.saveCheckpoint();
         return completeFunding(funding);
@@ -136,7 +136,7 @@ final class LockFunder {
                     }
                     if (decision.outcome().isRefusal()) {
                         state.requests.removeAmountRequests(
-                                stored -> stored.id().equals(funding.id()));
+                                stored -> stored.funding().id().equals(funding.id()));
                     }
                     store.saveCheckpoint();
                     return decision.outcome();

@@ -51,6 +51,7 @@ record LockMaintainer(
                         committeeId -> getTopUpAmount() == 0
                                 && planner.planStep(committeeId, timeMillis).isEmpty())
                 .thenCompose(target -> target.map(committeeId -> createLocks(
+                                planner,
                                 planner.planStep(committeeId, timeMillis),
                                 context.schedule().createTerms(state.owner, committeeId, timeMillis)))
                         .orElseGet(() -> CompletableFuture.completedFuture(false)))
@@ -78,10 +79,10 @@ record LockMaintainer(
         return balance.account() >= relockAmount ? relockAmount : 0;
     }
 
-    private CompletableFuture<Boolean> createLocks(List<List<Input>> moves, LockTerms terms) {
+    private CompletableFuture<Boolean> createLocks(RenewalPlanner planner, List<List<Input>> moves, LockTerms terms) {
         CompletableFuture<Boolean> hasMoved = Futures.matchAny(moves.stream()
-                .map(inputs ->
-                        sendTransfer(signer.createTransfer(inputs, new Payee.NewLock(terms), signer.createPaymentId())))
+                .map(inputs -> sendTransfer(signer.createTransfer(
+                        inputs, new Payee.NewLock(planner.limitTerms(inputs, terms)), signer.createPaymentId())))
                 .toList());
         CompletableFuture<?> topUp = getTopUpAmount() == 0
                 ? CompletableFuture.completedFuture(null)

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Spend;
 
 /**
  * Decides which coins move into a new lock: those of locks that near their end, whose committee is retired or
- * compromised, or that one spend could soon not take together. A lock that the user has reclaimed stays. Moving coins cannot pay until the ledger attests the new lock,
+ * compromised, or that one spend could soon not take together. A lock that the user has reclaimed is not renewed, and
+ * moves only with other reclaimed ones. Moving coins cannot pay until the ledger attests the new lock,
  * and the device may go offline before that, so each step leaves at least half of the wallet's funds spendable.
  */
 final class RenewalPlanner {
@@ -38,11 +40,11 @@ final class RenewalPlanner {
         List<HeldLock> staying = new ArrayList<>();
         for (HeldLock held : state.locks.values()) {
             if (held.isReady()
-                    && !held.isWithdrawn
+                    && !(held.isWithdrawn && schedule.isLastRenewalStep(held.lock, timeMillis))
                     && held.getUnsignedAmount() > 0
                     && schedule.isSpendable(held.lock, timeMillis)
                     && committees.canCertify(held.lock.committeeId())) {
-                boolean moves = schedule.isDueForRenewal(held.lock, timeMillis)
+                boolean moves = (!held.isWithdrawn && schedule.isDueForRenewal(held.lock, timeMillis))
                         || committees.shouldMove(keyHash, held.lock.committeeId(), targetCommitteeId);
                 (moves ? moving : staying).add(held);
             }
@@ -52,21 +54,46 @@ final class RenewalPlanner {
             moving.addAll(staying.stream().filter(isElsewhere).toList());
             staying.removeIf(isElsewhere);
         }
+        long totalAmount = InputSelector.sumUnsigned(moving) + InputSelector.sumUnsigned(staying);
         if (staying.size() > MAX_LOCK_COUNT) {
             staying.sort(InputSelector.LARGEST_FIRST);
-            List<HeldLock> smallest = staying.subList(UNMERGED_LOCK_COUNT, staying.size());
-            moving.addAll(smallest);
-            smallest.clear();
+            for (List<HeldLock> group : partitionByWithdrawal(staying)) {
+                if (group.size() > UNMERGED_LOCK_COUNT + 1) {
+                    moving.addAll(group.subList(UNMERGED_LOCK_COUNT, group.size()));
+                }
+            }
         }
         moving.sort(InputSelector.EARLIEST_FIRST);
-        long totalAmount = InputSelector.sumUnsigned(moving) + InputSelector.sumUnsigned(staying);
         long urgentAmount = InputSelector.sumUnsigned(moving.stream()
                 .filter(held -> schedule.isLastRenewalStep(held.lock, timeMillis))
                 .toList());
         Set<Integer> busyIds = findBusyCommittees(timeMillis);
         moving.removeIf(held ->
                 busyIds.contains(held.lock.committeeId()) && !schedule.isLastRenewalStep(held.lock, timeMillis));
-        return InputSelector.splitIntoSpends(moving, Math.max(urgentAmount, Math.ceilDiv(totalAmount, 2)));
+        List<List<Input>> moves = new ArrayList<>();
+        long budget = Math.max(urgentAmount, Math.ceilDiv(totalAmount, 2));
+        for (List<HeldLock> group : partitionByWithdrawal(moving)) {
+            moves.addAll(InputSelector.splitIntoSpends(group, budget));
+            budget -= InputSelector.sumUnsigned(group);
+        }
+        return moves;
+    }
+
+    /** Returns the terms of the lock that {@code inputs} move into. Reclaimed coins return no later than they would have. */
+    LockTerms limitTerms(List<Input> inputs, LockTerms terms) {
+        long fallbackTimeMillis = inputs.stream()
+                .map(state::getLock)
+                .filter(held -> held.isWithdrawn)
+                .mapToLong(held -> held.lock.fallbackTimeMillis())
+                .reduce(terms.fallbackTimeMillis(), Math::min);
+        return new LockTerms(terms.owner(), terms.committeeId(), fallbackTimeMillis);
+    }
+
+    /** Returns the locks that the user has not reclaimed, and then the others. */
+    private static List<List<HeldLock>> partitionByWithdrawal(List<HeldLock> locks) {
+        return List.of(
+                locks.stream().filter(held -> !held.isWithdrawn).toList(),
+                locks.stream().filter(held -> held.isWithdrawn).toList());
     }
 
     /**

@@ -3,6 +3,7 @@ package org.signonce.client.wallet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 
@@ -10,6 +11,16 @@ import org.signonce.protocol.Spend;
 record RequestIndex(WalletStore store, SpendSigner signer) {
     static String createPayoutKey(String requestKey, int payoutIndex) {
         return "payout " + payoutIndex + " of " + requestKey;
+    }
+
+    /** {@code payoutCount} is the length of the request's payout list, any part of which may be signed, or 0. */
+    String createKey(String requestId, int payoutCount) {
+        return RequestTable.createKey(
+                requestId,
+                key -> containsKey(key)
+                        || IntStream.range(0, payoutCount)
+                                .anyMatch(index ->
+                                        findSpend(createPayoutKey(key, index)).isPresent()));
     }
 
     /** Returns the spend of a pending or finished transfer. */
@@ -26,13 +37,17 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
     /** Call this in the event loop turn that stores a new request. */
     void validateNewKey(String requestKey) {
         RequestTable.requireVisibleId(requestKey);
-        if (store.state.requests.findRequest(requestKey) != null
+        if (containsKey(requestKey)) {
+            throw RequestTable.createReuseError(requestKey);
+        }
+    }
+
+    private boolean containsKey(String requestKey) {
+        return store.state.requests.findRequest(requestKey) != null
                 || store.history
                         .findPayoutDigest(signer.derivePaymentId(requestKey))
                         .isPresent()
                 || findSpend(requestKey).isPresent()
-                || findSpend(createPayoutKey(requestKey, 0)).isPresent()) {
-            throw RequestTable.createReuseError(requestKey);
-        }
+                || findSpend(createPayoutKey(requestKey, 0)).isPresent();
     }
 }

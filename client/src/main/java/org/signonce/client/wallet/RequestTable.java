@@ -2,9 +2,12 @@ package org.signonce.client.wallet;
 
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.InvisibleCharacters;
@@ -13,10 +16,13 @@ import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
 
 /** What a wallet has signed for each funding that its caller may repeat. */
 final class RequestTable implements Encodable {
     private static final String KEY_PREFIX = "requestId=";
+    private static final String LITERAL_KEY_PREFIX = "literal requestId=";
     private static final String AMOUNT_KEY_PREFIX = "amount=";
     private static final int MAX_REQUEST_ID_LENGTH = 64;
     private static final int MAX_KEY_BYTES = 256;
@@ -25,26 +31,46 @@ final class RequestTable implements Encodable {
 
     private final SequencedMap<String, Request> requestsByKey = new LinkedHashMap<>();
 
-    /** {@code isAnswered} is true once a call has had a final result. */
-    record Request(SignedOperation funding, boolean isAnswered) {}
-
-    static String createKey(String requestId) {
-        Arguments.requireInRange("requestId length", requestId.length(), 1, MAX_REQUEST_ID_LENGTH);
-        // UTF-8 encodes every unpaired surrogate as '?', so such IDs would collide.
-        if (!StandardCharsets.UTF_8.newEncoder().canEncode(requestId)) {
-            throw new IllegalArgumentException(
-                    "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character. If version 0.3.0 took this ID, that request may complete: repeat it with '?' in place of the surrogate");
+    /**
+     * A funding that may be repeated.
+     *
+     * @param isAnswered whether a call has had a final result
+     * @param movedLockIds the locks into which maintenance has moved the coins of a funding without a request ID
+     */
+    record Request(SignedOperation funding, boolean isAnswered, List<Hash> movedLockIds) {
+        /** Returns the locks that hold or held the funding's coins. */
+        List<Hash> listLockIds(NetworkId networkId) {
+            Hash fundedId = funding.getFundedLocks(networkId).getFirst().computeId(networkId);
+            return Stream.concat(Stream.of(fundedId), movedLockIds.stream()).toList();
         }
-        return KEY_PREFIX + requestId;
+    }
+
+    /**
+     * Version 0.3.0 stored every unpaired surrogate as '?', and its requests keep that key. A new ID with '?' has another prefix,
+     * so that it collides with no such ID.
+     */
+    static String createKey(String requestId, Predicate<String> isStored) {
+        Arguments.requireInRange("requestId length", requestId.length(), 1, MAX_REQUEST_ID_LENGTH);
+        String key = KEY_PREFIX + new String(requestId.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+        if (!key.contains("?") || isStored.test(key)) {
+            return key;
+        }
+        if (!key.equals(KEY_PREFIX + requestId)) {
+            throw new IllegalArgumentException(
+                    "requestId must be valid Unicode, but has an unpaired surrogate, as after a cut inside a character");
+        }
+        return LITERAL_KEY_PREFIX + requestId;
     }
 
     /** Applies to new requests only, so that a stored ID can always be repeated. */
     static void requireVisibleId(String key) {
-        if (key.startsWith(KEY_PREFIX)) {
-            InvisibleCharacters.describeFirst(key.substring(KEY_PREFIX.length()))
-                    .ifPresent(defect -> {
-                        throw new IllegalArgumentException("requestId " + defect);
-                    });
+        for (String prefix : List.of(KEY_PREFIX, LITERAL_KEY_PREFIX)) {
+            if (key.startsWith(prefix)) {
+                InvisibleCharacters.describeFirst(key.substring(prefix.length()))
+                        .ifPresent(defect -> {
+                            throw new IllegalArgumentException("requestId " + defect);
+                        });
+            }
         }
     }
 
@@ -73,7 +99,7 @@ final class RequestTable implements Encodable {
     void markAnswered(String key) {
         Request request = requestsByKey.get(key);
         if (request != null) {
-            addRequest(key, new Request(request.funding(), true));
+            addRequest(key, new Request(request.funding(), true, request.movedLockIds()));
         }
         requestsByKey.reversed().entrySet().stream()
                 .filter(entry -> entry.getValue().isAnswered())
@@ -88,22 +114,27 @@ final class RequestTable implements Encodable {
     }
 
     /** Forgets the fundings without a request ID that meet {@code condition}, so that an equal call is a new funding. */
-    void removeAmountRequests(Predicate<SignedOperation> condition) {
+    void removeAmountRequests(Predicate<Request> condition) {
         requestsByKey
                 .entrySet()
-                .removeIf(entry -> entry.getKey().startsWith(AMOUNT_KEY_PREFIX)
-                        && condition.test(entry.getValue().funding()));
+                .removeIf(entry -> entry.getKey().startsWith(AMOUNT_KEY_PREFIX) && condition.test(entry.getValue()));
     }
 
-    void restore(ByteReader reader) {
+    void updateAmountRequests(UnaryOperator<Request> update) {
+        requestsByKey.replaceAll((key, request) -> key.startsWith(AMOUNT_KEY_PREFIX) ? update.apply(request) : request);
+    }
+
+    void restore(ByteReader reader, int version) {
         for (int count = reader.readBoundedInt("request count", MAX_COUNT); count > 0; count--) {
             String key = reader.readString("request key", MAX_KEY_BYTES);
             // Version 0.3.0 also stored transfers without a request ID. They complete as open spends.
             var _ = reader.readOptional(Spend::readFrom);
             SignedOperation funding = reader.readOptional(SignedOperation::readFrom);
             boolean isAnswered = reader.readBoolean();
+            List<Hash> movedLockIds =
+                    version >= 5 ? reader.readList("moved lock count", Integer.MAX_VALUE, Hash::readFrom) : List.of();
             if (funding != null) {
-                addRequest(key, new Request(funding, isAnswered));
+                addRequest(key, new Request(funding, isAnswered, movedLockIds));
             }
         }
     }
@@ -114,6 +145,7 @@ final class RequestTable implements Encodable {
         requestsByKey.forEach((key, request) -> writer.writeString(key)
                 .writeOptional(null)
                 .writeOptional(request.funding())
-                .writeBoolean(request.isAnswered()));
+                .writeBoolean(request.isAnswered())
+                .writeList(request.movedLockIds()));
     }
 }

@@ -92,14 +92,14 @@ public final class WalletAgent {
      * {@code requestId} pay once.
      */
     public CompletableFuture<Transfer> send(PublicKey recipient, long amount, String requestId) {
-        return Futures.run(() -> transfers.send(new Payout(recipient, amount), RequestTable.createKey(requestId)));
+        return Futures.run(() -> transfers.send(new Payout(recipient, amount), requests.createKey(requestId, 0)));
     }
 
     /** Pays many wallets, and returns their results in order. All calls with one list and {@code requestId} pay each once. */
     public CompletableFuture<List<Payout.Result>> sendAll(List<Payout> payouts, String requestId) {
-        return Futures.run(
-                () -> new PayoutSender(transfers, requests, List.copyOf(payouts), RequestTable.createKey(requestId))
-                        .sendAll());
+        return Futures.run(() -> new PayoutSender(
+                        transfers, requests, List.copyOf(payouts), requests.createKey(requestId, payouts.size()))
+                .sendAll());
     }
 
     /** Moves everything that can move now to {@code recipient}. */
@@ -139,7 +139,7 @@ public final class WalletAgent {
     /** Like {@link #fund(long)}. All calls with one {@code requestId} create one lock. */
     public CompletableFuture<Lock> fund(long amount, String requestId) {
         return Futures.run(() -> {
-            String requestKey = RequestTable.createKey(requestId);
+            String requestKey = requests.createKey(requestId, 0);
             return refresher.runAfterRefresh(() -> fundOnce(amount, requestKey)).whenComplete((_, failure) -> {
                 if (failure == null || Futures.unwrap(failure) instanceof WalletException) {
                     state.requests.markAnswered(requestKey);

@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
@@ -100,7 +102,7 @@ final class WalletState implements Encodable {
             state.openSpends.values().forEach(state::addInvoice);
         }
         if (version >= 3) {
-            state.requests.restore(reader);
+            state.requests.restore(reader, version);
         }
         if (version >= 4) {
             state.returnBalances.putAll(readCommitteeValues(reader));
@@ -179,9 +181,7 @@ final class WalletState implements Encodable {
     void addSpend(OpenSpend open) {
         open.spend.inputs().forEach(input -> getLock(input).advanceTo(input.end()));
         openSpends.put(open.spend.paymentId(), open);
-        if (open.getRole() != RecoveryPlanner.Role.OWN_TRANSFER) {
-            forgetUsedFundings();
-        }
+        trackFundedCoins(open);
         addInvoice(open);
         if (openSpends.size() > MAX_OPEN_SPENDS) {
             openSpends.values().stream()
@@ -191,16 +191,48 @@ final class WalletState implements Encodable {
         }
     }
 
-    /** Call this after a payment. Once maintenance has moved a funded lock's coins, any payment counts as one from that lock. */
-    private void forgetUsedFundings() {
-        requests.removeAmountRequests(funding -> {
-            HeldLock held = locks.get(computeLockId(funding));
-            return !fundings.containsKey(funding.id()) && (held == null || held.nextOffset > 0);
-        });
+    /**
+     * A move takes a funding's request along, and a payment from its coins ends it. Once the coins have left through a return
+     * balance or the account, any payment may be from them.
+     */
+    private void trackFundedCoins(OpenSpend open) {
+        Predicate<RequestTable.Request> isSource = request ->
+                open.spend.inputs().stream().map(Input::lockId).anyMatch(request.listLockIds(networkId)::contains);
+        Lock target = open.spend.getPayeeLock();
+        if (open.getRole() != RecoveryPlanner.Role.OWN_TRANSFER) {
+            requests.removeAmountRequests(isSource.or(
+                    request -> !fundings.containsKey(request.funding().id())
+                            && request.listLockIds(networkId).stream().noneMatch(this::canHoldUnsignedCoins)));
+        } else if (target != null) {
+            requests.updateAmountRequests(request -> isSource.test(request)
+                    ? new RequestTable.Request(
+                            request.funding(),
+                            request.isAnswered(),
+                            Stream.concat(
+                                            request.movedLockIds().stream().filter(this::canHoldUnsignedCoins),
+                                            Stream.of(target.computeId(networkId)))
+                                    .toList())
+                    : request);
+        }
     }
 
-    private Hash computeLockId(SignedOperation funding) {
-        return funding.getFundedLocks(networkId).getFirst().computeId(networkId);
+    /** Returns whether the lock has unsigned coins, or a pending move creates it. */
+    private boolean canHoldUnsignedCoins(Hash lockId) {
+        HeldLock held = locks.get(lockId);
+        return held != null
+                ? held.getUnsignedAmount() > 0
+                : listActiveTransfers().stream()
+                        .map(open -> open.spend.getPayeeLock())
+                        .anyMatch(lock -> lock != null
+                                && lock.owner().equals(owner)
+                                && lock.computeId(networkId).equals(lockId));
+    }
+
+    private void forgetUsedFundings() {
+        requests.removeAmountRequests(request -> {
+            HeldLock held = locks.get(request.listLockIds(networkId).getFirst());
+            return !fundings.containsKey(request.funding().id()) && (held == null || held.nextOffset > 0);
+        });
     }
 
     void removeSpend(Spend spend) {

@@ -2,7 +2,6 @@ package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.Wait;
@@ -17,7 +17,6 @@ import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Evidence;
-import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -246,7 +245,7 @@ class WalletLifeCycleTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 8})
-    void maintenanceNeitherRenewsNorMergesReclaimedLocks(int lockCount) {
+    void maintenanceDoesNotUndoAReclaim(int lockCount) {
         Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, 2 * SHORT_LIFETIME_MILLIS));
         Shop.Device device = shop.createWallet(Shop.MANUAL)
                 .fundLocks(LongStream.generate(() -> 100).limit(lockCount).toArray());
@@ -315,17 +314,33 @@ class WalletLifeCycleTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"9, 0", "6, 6", "3, 6", "20, 3"})
+    void paysItsBalanceFromMoreReclaimedLocksThanOneSpendTakes(int reclaimedCount, int otherCount) {
+        Shop.Device device = mergeAfterReclaim(new Shop(1), reclaimedCount, otherCount);
+
+        device.payAccepted(100L * (reclaimedCount + otherCount));
+    }
+
     @Test
-    void paysItsBalanceFromMoreReclaimedLocksThanOneSpendTakes() {
-        Shop shop = new Shop(1);
+    void mergedReclaimedLocksReturnByTheirFallbackTimeWhileTheWalletIsOff() {
+        Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, 2 * SHORT_LIFETIME_MILLIS));
+        long startNanos = shop.simulation.getNowNanos();
+        Shop.Device device = mergeAfterReclaim(shop, 6, 5);
+
+        shop.simulation.runFor(Duration.ofMillis(2 * SHORT_LIFETIME_MILLIS + 3_000)
+                .minusNanos(shop.simulation.getNowNanos() - startNanos));
+
+        assertThat(shop.ledger.getAccount(device.key.getPublicKey()).balance()).isEqualTo(600);
+    }
+
+    private static Shop.Device mergeAfterReclaim(Shop shop, int reclaimedCount, int otherCount) {
         Shop.Device device = shop.createWallet(Shop.MANUAL)
-                .fundLocks(LongStream.generate(() -> 100).limit(9).toArray());
+                .fundLocks(LongStream.generate(() -> 100).limit(reclaimedCount).toArray());
         shop.await(device.wallet.reclaim());
-        device.synchronizeRepeatedly(5, 900);
-
-        Throwable refusal = catchThrowable(() -> device.signUnusedPayment(900));
-
-        ExpectedFailure.expectFailure(
-                "reclaimed locks are not merged", () -> assertThat(refusal).isNull());
+        device.fundLocks(LongStream.generate(() -> 100).limit(otherCount).toArray());
+        shop.runBatches(10);
+        assertThat(shop.await(device.wallet.synchronize()).locks()).hasSizeLessThanOrEqualTo(6);
+        return device;
     }
 }

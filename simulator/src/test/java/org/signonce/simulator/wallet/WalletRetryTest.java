@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Futures;
@@ -212,12 +213,14 @@ class WalletRetryTest {
             }
             sender.restartAfterPowerLoss();
         }
+        assertThatThrownBy(() -> shop.await(sender.wallet.send(key, 10, "gift\uD83C")))
+                .hasMessageContaining("unpaired surrogate");
         assertThat(sender.wallet.getBalance().spendable()).isEqualTo(930);
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void fundingWithoutARequestIdIsForgottenAfterAPaymentButNotAfterAMerge(boolean pays) {
+    @CsvSource({"0, 700", "100, 700", "2140, 400"})
+    void fundingWithoutARequestIdIsForgottenOnlyAfterAPaymentFromItsMergedCoins(long paidAmount, long expectedAccount) {
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(900, 900, 10, 10, 10, 10);
         shop.ledger.issueFunds(device.key.getPublicKey(), 1_000);
         Cancellable loss = shop.simulation
@@ -227,14 +230,14 @@ class WalletRetryTest {
         loss.cancel();
         device.awaitBalance(balance -> balance.spendable() == 2_140, Duration.ofSeconds(10));
         assertThat(device.synchronizeRepeatedly(3, 2_840).locks()).hasSize(3);
-        if (pays) {
-            device.payAccepted(2_140);
+        if (paidAmount > 0) {
+            device.payAccepted(paidAmount);
         }
         device.restartAfterPowerLoss();
 
         shop.await(device.wallet.fund(300));
 
-        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(pays ? 400 : 700);
+        assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(expectedAccount);
     }
 
     /** The ledger has no index from an owner's payment IDs to its spends. */
