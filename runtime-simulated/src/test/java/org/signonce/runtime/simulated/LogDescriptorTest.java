@@ -1,9 +1,10 @@
 package org.signonce.runtime.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -21,16 +22,28 @@ class LogDescriptorTest {
         Simulation simulation = new Simulation(1, new NetworkId(Hash.ZERO));
         Environment environment = simulation.addClientMachine("gateway").boot();
         Disk disk = countOpenFiles(Disk.class, environment.getStorage().getDisk());
-        RecordLog log =
-                new DiskStorage(environment, disk, environment.getStorage()::createIoQueue, 1_000).createLog("outbox");
+        DiskStorage storage = new DiskStorage(environment, disk, environment.getStorage()::createIoQueue, 1_000);
+        RecordLog log = storage.createLog("outbox");
 
         for (int count = 0; count < 3_000; count++) {
             simulation.awaitCompletion(onDurable -> log.append(new byte[1_000], onDurable));
         }
 
-        expectFailure(
-                "each segment of a log holds a file descriptor",
-                () -> assertThat(openFileCount).isLessThan(2_048));
+        assertThat(openFileCount).isLessThan(2_048);
+
+        simulation.awaitCompletion(log::close);
+        RecordLog reopened = storage.openLog("outbox");
+        List<RecordLog.Entry> entries = new ArrayList<>();
+        reopened.replay(0, entries::add);
+        assertThat(entries).hasSize(3_000);
+        assertThat(openFileCount).isLessThan(2_048);
+
+        reopened.truncateFrom(entries.get(10).position());
+        long position = reopened.append(new byte[] {7});
+        simulation.awaitCompletion(reopened::awaitDurable);
+        assertThat(reopened.readBlocking(position)).containsExactly(7);
+        simulation.awaitCompletion(reopened::close);
+        assertThat(openFileCount).isZero();
     }
 
     private <T> T countOpenFiles(Class<T> type, Object delegate) {

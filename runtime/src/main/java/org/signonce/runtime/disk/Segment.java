@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.Disk;
-import org.signonce.runtime.storage.DiskFile;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.RecordLog.Entry;
 import org.signonce.runtime.storage.StorageException;
@@ -18,7 +17,7 @@ import org.signonce.runtime.storage.StorageException;
  * check value. The check value covers the header, the record's position and the log's random salt, so neither stale
  * bytes in a reused file nor a client-chosen payload pass for a record.
  */
-record Segment(String fileName, DiskFile file, long startPosition, long salt) {
+record Segment(String fileName, SegmentFile file, long startPosition, long salt) {
     static final int HEADER_BYTES = 28;
 
     private static final int MAGIC = 0x534f4c47;
@@ -34,7 +33,7 @@ record Segment(String fileName, DiskFile file, long startPosition, long salt) {
     }
 
     static Segment open(Disk disk, String fileName, long expectedStartPosition) throws IOException {
-        DiskFile file = disk.open(fileName);
+        SegmentFile file = new SegmentFile(disk, fileName);
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
         file.read(0, header);
         int checksum = header.getInt(HEADER_BYTES - Integer.BYTES);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -34,6 +35,10 @@ final class SegmentSet {
     static final String SPARE_SUFFIX = ".spare";
 
     private static final int MAX_SPARE_COUNT = 16;
+
+    /** Older segments are opened for each operation, so that a long log does not exhaust the file descriptors. */
+    private static final int MAX_OPEN_SEGMENTS = 128;
+
     private static final int MIN_READ_BUFFER_BYTES = 4 << 10;
     private static final int MAX_READ_BUFFER_BYTES = 1 << 20;
 
@@ -69,6 +74,7 @@ final class SegmentSet {
             long startPosition = Long.parseLong(fileName, name.length() + 1, name.length() + 17, 16);
             try {
                 segments.put(startPosition, Segment.open(disk, fileName, startPosition));
+                limitOpenSegments();
             } catch (CorruptDataException exception) {
                 damagedHeaders.put(startPosition, exception);
             }
@@ -83,7 +89,7 @@ final class SegmentSet {
                     damaged.getKey(),
                     new Segment(
                             fileName,
-                            disk.open(fileName),
+                            new SegmentFile(disk, fileName),
                             damaged.getKey(),
                             getLastSegment().salt()));
         }
@@ -308,9 +314,19 @@ final class SegmentSet {
         String fileName = formatFileName(startPosition, SEGMENT_SUFFIX);
         disk.rename(spareFileName, fileName);
         disk.syncDirectory();
-        Segment segment = new Segment(fileName, disk.open(fileName), startPosition, salt);
+        Segment segment = new Segment(fileName, new SegmentFile(disk, fileName), startPosition, salt);
         segments.put(startPosition, segment);
+        limitOpenSegments();
         return segment;
+    }
+
+    private void limitOpenSegments() throws IOException {
+        Optional<Segment> oldSegment = segments.descendingMap().values().stream()
+                .skip(MAX_OPEN_SEGMENTS)
+                .findFirst();
+        if (oldSegment.isPresent()) {
+            oldSegment.get().file().closeWhenIdle();
+        }
     }
 
     private String formatFileName(long startPosition, String suffix) {
