@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.group.GroupState.MerchantRecord;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -53,12 +54,16 @@ public final class MerchantRegistry {
         UNKNOWN
     }
 
-    private static final class Merchant {
+    private final class Merchant {
         final PublicKey key;
         final Map<Consumer<Registration>, Cancellable> timersByCallback = new LinkedHashMap<>();
 
         /** See {@link MerchantRecord#changeCount}. */
         long changeCount;
+
+        /** This gateway's key when the ledger last showed another one for the merchant. Peers may have that one, so it is not shared. */
+        @Nullable
+        PublicKey refusedKey;
 
         boolean isLookupPending;
         boolean hasLedgerAnswered;
@@ -69,6 +74,10 @@ public final class MerchantRegistry {
         }
 
         boolean isRegistered() {
+            return isRegisteredInGroup() && (refusedKey == null || !refusedKey.equals(reversalKey.get()));
+        }
+
+        boolean isRegisteredInGroup() {
             return changeCount % 2 == 1;
         }
 
@@ -125,8 +134,14 @@ public final class MerchantRegistry {
     }
 
     public int countRegisteredMerchants() {
-        return (int)
-                merchantsByKey.values().stream().filter(Merchant::isRegistered).count();
+        return listRegisteredMerchants().size();
+    }
+
+    List<PublicKey> listRegisteredMerchants() {
+        return merchantsByKey.values().stream()
+                .filter(Merchant::isRegistered)
+                .map(merchant -> merchant.key)
+                .toList();
     }
 
     void setChangeListener(Runnable listener) {
@@ -214,7 +229,9 @@ public final class MerchantRegistry {
             PublicKey key = isForeign ? null : result.getOrThrow().reversalKey();
             // After a rotation, the account shows the new key before this gateway has it.
             boolean isRegistered = key != null && (key.equals(reversalKey.get()) || listPoller.isListed(merchant.key));
-            if (isRegistered != merchant.isRegistered()) {
+            boolean hasOtherKey = !isRegistered && (isForeign || key != null);
+            merchant.refusedKey = hasOtherKey && merchant.isRegisteredInGroup() ? reversalKey.get() : null;
+            if (!hasOtherKey && isRegistered != merchant.isRegisteredInGroup()) {
                 raiseChangeCount(merchant, merchant.changeCount + 1);
             }
             delayMillis = environment.getRandom().nextLong(REFRESH_MILLIS / 2, REFRESH_MILLIS);

@@ -1,7 +1,6 @@
 package org.signonce.gateway.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -48,9 +47,8 @@ class MerchantRegistryTest {
 
         refreshAndShare(outdated, current);
 
-        expectFailure(
-                "a gateway with an outdated reversal key unregisters merchants at its peers",
-                () -> assertThat(current.countRegisteredMerchants()).isEqualTo(1));
+        assertThat(current.countRegisteredMerchants()).isEqualTo(1);
+        assertThat(outdated.countRegisteredMerchants()).isZero();
     }
 
     private void refreshAndShare(MerchantRegistry sender, MerchantRegistry receiver) {

@@ -65,9 +65,9 @@ final class Acquirer {
         return reversalKeys.getLast();
     }
 
-    /** Returns whether the newest rotation replaced {@code key}, and its extension includes batch {@code height}. */
+    /** Returns whether a rotation has replaced {@code key}, and the extension of the newest one includes batch {@code height}. */
     boolean hasRecentlyReplaced(PublicKey key, long height) {
-        return height <= extensionEndHeight && reversalKeys.indexOf(key) == reversalKeys.size() - 2;
+        return height <= extensionEndHeight && reversalKeys.contains(key) && !key.equals(getCurrentKey());
     }
 
     boolean awaitsRotation() {

@@ -1,7 +1,6 @@
 package org.signonce.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,8 +19,7 @@ class RepeatedRotationTest {
         acquirer.rotateKey(network.createKey().getPublicKey(), 2, 101);
 
         boolean listsMerchants = acquirer.hasRecentlyReplaced(gatewayKey, 3);
-        expectFailure(
-                "a second rotation stops payments until the gateways have the new key",
-                () -> assertThat(listsMerchants).isTrue());
+        assertThat(listsMerchants).isTrue();
+        assertThat(acquirer.hasRecentlyReplaced(gatewayKey, 102)).isFalse();
     }
 }
