@@ -168,7 +168,7 @@ class GatewayReversalTest {
     }
 
     @Test
-    void contestedCompletionIsGivenUpWhileAnOperatorStaysDownAndResumedOnRequest() {
+    void contestedCompletionOutlastsALongOutageOfAnOperator() {
         Payer owner = fixture.createPayer(0, GatewayFixture.MAX_LOCK_LIFETIME_MILLIS);
         Payment lasting = owner.signPayment();
         Spend rival = owner.signConflict(lasting).spend();
@@ -177,12 +177,12 @@ class GatewayReversalTest {
         fixture.reversePayment(0, new ReversalRequest(fixture.terminal, lasting));
         fixture.simulation.runFor(Duration.ofMinutes(61));
 
+        fixture.setBehavior(Behavior.HONEST, 0);
+        fixture.runBatches(3);
+
+        assertThat(fixture.getBalance(owner.key)).isEqualTo(PRICE);
         assertThat(fixture.gateways)
                 .allMatch(node -> node.getStatus().get("completion_entries").equals(0));
-        fixture.setBehavior(Behavior.HONEST, 0);
-        assertThat(complete(lasting).state()).isEqualTo(State.VOIDED);
-        fixture.runBatches(3);
-        assertThat(fixture.getBalance(owner.key)).isEqualTo(PRICE);
     }
 
     @Test

@@ -2,7 +2,6 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.Comparator;
 import java.util.List;
@@ -83,9 +82,7 @@ class PartialReleaseTest {
         fixture.runBatches(20);
 
         long balance = fixture.getBalance(payer.key);
-        expectFailure(
-                "a gateway that is short of space leaves a contested reversal to its wallet",
-                () -> assertThat(balance).isEqualTo(PRICE));
+        assertThat(balance).isEqualTo(PRICE);
     }
 
     private void assertReturnsPrice(Payment payment) {

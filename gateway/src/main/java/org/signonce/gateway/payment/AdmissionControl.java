@@ -29,6 +29,9 @@ public final class AdmissionControl {
     /** Other work stops growing once queues add this share of the deadline to the latency of accepted payments. */
     private static final double MAX_DELAY_SHARE = 0.15;
 
+    /** A wait that lasts this long without failing a payment is no shortage of capacity, and other work stops yielding to it. */
+    private static final long MAX_HARMLESS_WAIT_MILLIS = 2_000;
+
     private static final double WAIT_GAIN = 0.1;
     private static final long MEMORY_MILLIS = 100;
     private static final int MAX_SUSPECT_PAYMENTS = 32;
@@ -43,6 +46,7 @@ public final class AdmissionControl {
     private double meanDelayMillis;
     private long delayedUntilMillis = Long.MIN_VALUE;
     private long queuedUntilMillis = Long.MIN_VALUE;
+    private long yieldingUntilMillis = Long.MIN_VALUE;
     private long refusingUntilMillis = Long.MIN_VALUE;
 
     /**
@@ -68,7 +72,7 @@ public final class AdmissionControl {
 
     /** Returns whether payments are short of capacity, so that other work should yield. */
     public boolean isCongested() {
-        return environment.getMonotonicMillis() < queuedUntilMillis
+        return environment.getMonotonicMillis() < Math.min(queuedUntilMillis, yieldingUntilMillis)
                 || loadsByCommittee.values().stream().anyMatch(load -> load.queue.isLimiting())
                 || getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
     }
@@ -109,6 +113,9 @@ public final class AdmissionControl {
         long waitMillis = nowMillis - origin.getArrivalMillis();
         meanWaitMillis += WAIT_GAIN * (waitMillis - meanWaitMillis);
         if (meanWaitMillis > CONGESTED_WAIT_SHARE * config.deadlineMillis()) {
+            if (nowMillis > queuedUntilMillis + MAX_HARMLESS_WAIT_MILLIS) {
+                yieldingUntilMillis = nowMillis + MAX_HARMLESS_WAIT_MILLIS;
+            }
             queuedUntilMillis = nowMillis + MEMORY_MILLIS;
         }
         boolean isAdmitted = waitMillis
@@ -142,6 +149,9 @@ public final class AdmissionControl {
         // A late retry or hedge fails for its own lack of time, which says nothing about the capacity.
         if (!outcome.isAccepted() && 2 * request.timeoutMillis() < config.deadlineMillis()) {
             return;
+        }
+        if (outcome.indicatesOverload()) {
+            yieldingUntilMillis = nowMillis + MAX_HARMLESS_WAIT_MILLIS;
         }
         if (outcome.refusal() == RefusalCode.OVERLOADED) {
             refusingUntilMillis = nowMillis + MEMORY_MILLIS;

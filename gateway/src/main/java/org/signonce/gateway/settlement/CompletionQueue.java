@@ -1,8 +1,8 @@
 package org.signonce.gateway.settlement;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,8 +20,10 @@ final class CompletionQueue {
     private static final long PROBE_INTERVAL_MILLIS = 200;
     private static final long CONTESTED_PROBE_INTERVAL_MILLIS = 1_000;
 
-    /** Bounds the log that a contested reversal retains on the peers, whose free space is unknown here. */
-    private static final Duration CONTESTED_RETENTION = Duration.ofHours(1);
+    /** A gateway that is short of space keeps this many contested reversals of each owner, and this many in all. */
+    private static final int MAX_CONTESTED_PER_OWNER = 8;
+
+    private static final int MAX_CONTESTED = 1024;
 
     private final Lane newLane = new Lane();
     private final Lane inheritedLane = new Lane();
@@ -76,9 +78,6 @@ final class CompletionQueue {
         if (obstacle == null) {
             return;
         }
-        if (previous == null || previous.kind() != obstacle.kind()) {
-            reversal.obstacleSinceMillis = nowMillis;
-        }
         // The newest arrival is the next probe, because its obstacle is the likeliest to be brief.
         Lane lane = lanesByObstacle.computeIfAbsent(obstacle, _ -> new Lane());
         if (obstacle.equals(previous)) {
@@ -118,22 +117,26 @@ final class CompletionQueue {
         return polled;
     }
 
-    /** Removes and returns up to {@code maxCount} contested reversals that are too old, or any if {@code isSpaceLow}. */
-    List<Reversal> pollExpired(long nowMillis, boolean isSpaceLow, int maxCount) {
-        List<Reversal> expired = new ArrayList<>();
-        long maxSinceMillis = isSpaceLow ? nowMillis : nowMillis - CONTESTED_RETENTION.toMillis();
-        lanesByObstacle.forEach((obstacle, lane) -> {
-            while (isContested(obstacle) && expired.size() < maxCount && !lane.blocked.isEmpty()) {
-                if (lane.blocked.getLast().obstacleSinceMillis <= maxSinceMillis) {
-                    expired.add(lane.blocked.removeLast());
-                } else if (lane.blocked.getFirst().obstacleSinceMillis <= maxSinceMillis) {
-                    expired.add(lane.blocked.removeFirst());
-                } else {
-                    return;
+    /** Removes and returns up to {@code maxCount} contested reversals beyond the limits. */
+    List<Reversal> pollExcess(int maxCount) {
+        List<ArrayDeque<Reversal>> queues = lanesByObstacle.entrySet().stream()
+                .filter(entry -> isContested(entry.getKey()))
+                .map(entry -> entry.getValue().blocked)
+                .toList();
+        Map<Long, Integer> countsByOwner = new HashMap<>();
+        SequencedSet<Reversal> excess = new LinkedHashSet<>();
+        int keptCount = 0;
+        for (ArrayDeque<Reversal> queue : queues) {
+            for (var reversals = queue.iterator(); excess.size() < maxCount && reversals.hasNext(); ) {
+                Reversal reversal = reversals.next();
+                if (countsByOwner.merge(reversal.partitionKey, 1, Integer::sum) > MAX_CONTESTED_PER_OWNER
+                        || ++keptCount > MAX_CONTESTED) {
+                    excess.add(reversal);
                 }
             }
-        });
-        return expired;
+            queue.removeAll(excess);
+        }
+        return List.copyOf(excess);
     }
 
     private void unblockReversals(Lane lane, int count) {

@@ -108,9 +108,6 @@ final class Reversal {
     @Nullable
     Obstacle obstacle;
 
-    /** When the kind of {@code obstacle} first applied. */
-    long obstacleSinceMillis;
-
     private final List<Runnable> listeners = new ArrayList<>(0);
     private State state = State.QUEUED;
     private Goal goal = Goal.COMPLETION;

@@ -244,7 +244,9 @@ final class SpendCompleter implements Outbox.Processor {
             long nowMillis = environment.getMonotonicMillis();
             for (int partition : List.copyOf(queuesByPartition.keySet())) {
                 CompletionQueue queue = Objects.requireNonNull(queuesByPartition.get(partition));
-                abandonExpiredReversals(queue, nowMillis);
+                if (isSpaceLow()) {
+                    abandonExcessReversals(queue);
+                }
                 queue.releaseProbes(nowMillis);
                 while (roundContext.certificates().isWritable()) {
                     List<Reversal> reversals =
@@ -298,8 +300,8 @@ final class SpendCompleter implements Outbox.Processor {
          * Races during an operator's outage must not fill the outbox or the table, which would block every honest reversal.
          * The owner's wallet can ask for the completion again.
          */
-        private void abandonExpiredReversals(CompletionQueue queue, long nowMillis) {
-            for (Reversal reversal : queue.pollExpired(nowMillis, isSpaceLow(), ReversalLimits.MAX_OPEN_REQUESTS)) {
+        private void abandonExcessReversals(CompletionQueue queue) {
+            for (Reversal reversal : queue.pollExcess(ReversalLimits.MAX_OPEN_REQUESTS)) {
                 roundContext.getAbandonedCounter(RefusalCode.QUORUM_UNAVAILABLE).increment();
                 finishReversal(reversal, false);
             }

@@ -1,7 +1,6 @@
 package org.signonce.gateway.payment;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,8 +38,11 @@ class AdmissionControlTest {
 
         boolean isCongested = admission.isCongested();
 
-        expectFailure(
-                "a busy gateway throttles reversals although every payment succeeds",
-                () -> assertThat(isCongested).isFalse());
+        assertThat(isCongested).isFalse();
+        admission.recordOutcome(
+                fixture.createPermit(merchant, 0, 300),
+                PaymentOutcome.TIMED_OUT,
+                fixture.environment.getMonotonicMillis());
+        assertThat(admission.isCongested()).isTrue();
     }
 }
