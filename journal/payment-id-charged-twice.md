@@ -16,9 +16,7 @@ can return, and accept with the second, while that peer is paused. Now any secon
 Where two peers disagree on an ID, a new disk marks it as contested: its lost vote may have been either one.
 
 **Cost.** A second fsync for each batch on both gateways, and twice the fingerprint traffic; neither was measured. Log records of version 2, and
-method 442. A new disk takes no payments while a peer is down. After a restart while a peer is down, both running gateways need the ledger for each payment.
-They cannot tell two intact disks from a rolled-back one, so accepting without the ledger would allow the double charge again. Reading all recent IDs from the
-ledger once would end that state sooner; it has no such query.
+method 442. A new disk takes no payments while a peer is down. After a restart while a peer is down, both running gateways [need the ledger for a while](two-gateways-need-the-ledger.md).
 
 **Still open.**
 
@@ -26,12 +24,11 @@ ledger once would end that state sooner; it has no such query.
   know. Guarantors cannot decide either, because two spends may have different committees. A fix needs a home group for each terminal, and ends failover between groups.
 - A group forgets an ID after 505,000 to 1,010,000 payments. Keeping all takes a disk index that grows by 55 GB a day at 40,000 payments a second. It was not built.
 - A member that runs 0.2.0 checks no claims, and one that runs 0.3.0 still pushes its table.
-- With an old disk and the other holder down, an ID is unknown if its certificate is only in that holder's outbox.
-- A gateway that crashes before a peer has answered submits that record after its restart, because it cannot tell it from an accepted one. If another spend has
-  taken the ID meanwhile, both are charged until the terminal reverses the pending one.
+- With an old disk and the other holder down, an ID is unknown if its certificate is only in that holder's outbox. See [the proof](two-gateways-need-the-ledger.md#what-cannot-hold).
+- A [pending spend that a gateway recovers](pending-spend-charged-after-crash.md) is still charged beside another if it cannot ask both peers.
 
 **Tests.** `RecentSpendsTest`, `PaymentIdRecoveryTest`, `FingerprintLogTest`.
 
 A later tester (a model) showed two more cases in which a gateway that missed a payment counted as complete. `FingerprintCopier` checked for isolation only once it was complete; it now also repeats the copies that it made before one. `FingerprintReplicator` measured only the answers to its own calls, although IDs arrive in its peers' calls; a peer is now silent if either is missing. `PaymentIdRecoveryTest` has both.
 
-It also shows an open case: a payment that is in flight as the restored peer starts skips the lookup. Answering it with `pending` failed, because its certificate had already taken the ID, so its retry was accepted.
+It also shows that a payment that is in flight as the restored peer starts skipped the lookup. Answering it with `pending` failed, because its certificate had already taken the ID, so its retry was accepted. The gateway now checks again before it assigns the ID, and answers `unavailable`. A spend that had been assigned the ID earlier keeps it.

@@ -69,6 +69,7 @@ public final class GatewayNode implements Node {
             Outbox completionOutbox,
             CertificateStore certificates,
             RecentSpends recentSpends,
+            PaymentIdFetcher paymentIds,
             PaymentService payments,
             ReversalService reversals,
             SettlementService settlements) {}
@@ -141,6 +142,11 @@ public final class GatewayNode implements Node {
         EarlyReversals earlyReversals = new EarlyReversals(environment, ledger);
         SpendInspector inspector =
                 new SpendInspector(environment, directory, membership, recentSpends, certificates::hasBacklog);
+        int acquirerGroupCount = (int) directory.gatewayGroups().stream()
+                .filter(group -> group.members().getFirst().organization().equals(self.organization()))
+                .count();
+        PaymentIdFetcher paymentIds =
+                new PaymentIdFetcher(environment, ledger, recentSpends, merchants, acquirerGroupCount);
         PaymentService payments = new PaymentService(
                 environment,
                 config,
@@ -152,7 +158,7 @@ public final class GatewayNode implements Node {
                 earlyReversals,
                 merchants,
                 groupState,
-                new PaymentIdFetcher(environment, ledger, recentSpends),
+                paymentIds,
                 new RetryResolver(environment, ledger, recentSpends, inspector, receiver));
         ReleaseService releases = new ReleaseService(environment, receiver, ledger, admission);
         ReversalService reversalService = new ReversalService(
@@ -181,6 +187,7 @@ public final class GatewayNode implements Node {
                 completionOutbox,
                 certificates,
                 recentSpends,
+                paymentIds,
                 payments,
                 reversalService,
                 settlements);
@@ -189,6 +196,7 @@ public final class GatewayNode implements Node {
         recentSpends.start();
         inspector.start();
         merchants.start();
+        paymentIds.start();
         earlyReversals.start(networkId, peers);
         certificateOutbox.start(new CertificateSubmitter(
                 environment, directory, self, receiver, ledger, certificateOutbox, recentSpends));
@@ -249,6 +257,9 @@ public final class GatewayNode implements Node {
         }
         if (!components.recentSpends.isLoaded()) {
             return "copying the payment IDs and outboxes of the other gateways; if one disk is new, all of them must run";
+        }
+        if (components.paymentIds.isWaitingForLedger()) {
+            return "waiting for the payment IDs that a stopped gateway may have accepted: start that gateway, or the ledger";
         }
         if (!components.earlyReversals.isLoaded()) {
             return "waiting for the reversals that guarantors have not marked: start or upgrade the ledger";

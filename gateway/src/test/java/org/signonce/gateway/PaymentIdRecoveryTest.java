@@ -105,12 +105,55 @@ class PaymentIdRecoveryTest {
         fixture.stopLedger();
         PaymentOutcome outcome = submitAt(0, payer.signPayment());
 
-        expectFailure(
-                "after a restart without the third gateway, each payment needs the ledger",
-                () -> assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED));
+        assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.restartGateway(2, true);
         fixture.runBatches(3);
         assertThat(submitAt(0, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void gatewaysThatRestartInALedgerOutageWithoutTheThirdAreNotReadyUntilItEnds() {
+        acceptWithoutThirdGateway();
+        fixture.stopLedger();
+        IntStream.range(0, 2).forEach(fixture::startGateway);
+        fixture.runBatches(3);
+        assertThat(submitAt(0, payer.signPayment()).refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
+        assertThat(fixture.gateways[0].findUnreadyReason()).contains("start that gateway, or the ledger");
+
+        fixture.startLedger();
+        fixture.runBatches(5);
+
+        assertThat(fixture.gateways[0].findUnreadyReason()).isNull();
+        assertThat(submitAt(0, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void oldDiskThatHasReadTheLedgerAcceptsOnlyNewPaymentIdsInALedgerOutage() {
+        restoreBesideAPeerThatReceivedNoCalls();
+        fixture.runBatches(5);
+
+        fixture.stopLedger();
+
+        assertSecondSpendIsNotAccepted(2, 1);
+        assertThat(submitAt(2, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.gateways[2].findUnreadyReason()).isNull();
+    }
+
+    @Test
+    void acceptedSpendIsSettledAlthoughARestoredPeerHasAssignedItsPaymentIdAgain() {
+        SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
+        var loss = fixture.dropMethods("ledger.submit_certificates");
+        acceptWithoutThirdGateway();
+        fixture.gatewayMachines.get(1).replaceDisk(oldDisk);
+        IntStream.of(1, 2).forEach(fixture::startGateway);
+        fixture.runBatches(3);
+        submitAt(2, second);
+
+        loss.cancel();
+        fixture.startGateway(0);
+        fixture.runBatches(5);
+
+        assertThat(fixture.getSpendStatus(first).certificate()).isNotNull();
     }
 
     @Test
@@ -143,9 +186,7 @@ class PaymentIdRecoveryTest {
 
         PaymentOutcome outcome = submitAt(2, second);
 
-        expectFailure(
-                "a payment that was admitted before a restored peer started skips the lookup of its ID",
-                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
+        assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     private void restoreBesideAPeerThatReceivedNoCalls() {

@@ -1,7 +1,6 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -90,9 +89,8 @@ class RefusalFinalityTest {
         fixture.runBatches(6);
 
         long balance = fixture.getBalance(fixture.merchant);
-        expectFailure(
-                "after a crash, a pending spend is charged beside another of its payment ID until it is reversed",
-                () -> assertThat(balance).isEqualTo(GatewayFixture.PRICE));
+        assertThat(balance).isEqualTo(GatewayFixture.PRICE);
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("outbox_entries", 0);
     }
 
     @Test

@@ -1,9 +1,12 @@
 package org.signonce.gateway.group;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -25,12 +28,22 @@ final class FingerprintCopier {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+    /** Allows for one lost call. */
+    private static final long MAX_STARTUP_MILLIS = 3_000;
+
     private final Environment environment;
     private final List<FingerprintTable> tables;
     private final FingerprintLog log;
     private final FingerprintReplicator replicator;
     private final long incarnation;
+    private final long startMillis;
     private final Map<Endpoint, PeerState> statesByPeer = new LinkedHashMap<>();
+    /** For each of this gateway's values in the first table, the peers that have another one for its key. */
+    private final Map<Long, Set<Endpoint>> opposingPeersByValue = new HashMap<>();
+
+    private final Set<Long> overruledValues = new HashSet<>();
+    private boolean wasCompleteAtLoad;
+    private long gapCount;
     private boolean isDiskNew;
     private boolean hasNewPeer;
     private boolean hasCompletePeer;
@@ -57,6 +70,7 @@ final class FingerprintCopier {
         this.log = log;
         this.replicator = replicator;
         this.incarnation = environment.getRandom().nextLong();
+        this.startMillis = environment.getMonotonicMillis();
         this.isDiskNew = environment.getStorage().readSnapshot(MARKER_NAME).isPresent();
         peers.forEach(peer -> statesByPeer.put(peer, PeerState.COPYING));
     }
@@ -68,8 +82,11 @@ final class FingerprintCopier {
 
     void start() {
         environment.getNetwork().register(COPY, (_, request, responder) -> {
-            if (isComplete && replicator.mayHaveBeenIsolated()) {
-                restartCopies();
+            if (replicator.mayHaveBeenIsolated()) {
+                gapCount++;
+                if (isComplete) {
+                    restartCopies();
+                }
             }
             responder.respond(readPage(request));
         });
@@ -87,8 +104,23 @@ final class FingerprintCopier {
         return isComplete;
     }
 
+    /** Returns a number that grows whenever the peers may have assigned further IDs that this gateway cannot copy. */
+    long getGapCount() {
+        return gapCount;
+    }
+
+    boolean isCopying() {
+        return !isLoaded && environment.getMonotonicMillis() - startMillis < MAX_STARTUP_MILLIS;
+    }
+
+    /** Returns the values of the first table that no peer has ever confirmed, because all have another one for the key. */
+    Set<Long> getOverruledValues() {
+        return overruledValues;
+    }
+
     /** A restarted peer may have lost what it assigned while this gateway was isolated. */
     private void restartCopies() {
+        gapCount++;
         hasCompletePeer = false;
         for (Endpoint peer : List.copyOf(statesByPeer.keySet())) {
             if (statesByPeer.replace(peer, PeerState.COPIED, PeerState.COPYING)) {
@@ -114,7 +146,8 @@ final class FingerprintCopier {
                 page.keysAndValues(),
                 next.tableIndex() < tables.size() ? next : null,
                 isDiskNew,
-                isComplete);
+                isComplete,
+                wasCompleteAtLoad);
     }
 
     private void requestPage(Endpoint peer, FingerprintCopyRequest request) {
@@ -140,6 +173,9 @@ final class FingerprintCopier {
         if (page.tableIndex() < tables.size()) {
             tables.get(page.tableIndex()).mergePage(page.epoch(), page.keysAndValues(), FingerprintTable.Source.COPY);
         }
+        if (page.tableIndex() == 0 && page.wasCompleteAtLoad()) {
+            recordContradictions(peer, page.keysAndValues());
+        }
         FingerprintCopyRequest nextRequest = page.nextRequest();
         if (nextRequest != null) {
             statesByPeer.put(peer, PeerState.COPYING);
@@ -157,12 +193,29 @@ final class FingerprintCopier {
         hasCompletePeer |= page.isComplete();
     }
 
+    private void recordContradictions(Endpoint peer, long[] keysAndValues) {
+        for (int index = 0; index < keysAndValues.length; index += 2) {
+            long ownValue = tables.getFirst().get(keysAndValues[index]);
+            long peerValue = keysAndValues[index + 1];
+            if (ownValue != peerValue
+                    && ownValue != FingerprintTable.ABSENT
+                    && peerValue != FingerprintTable.CONTESTED) {
+                Set<Endpoint> opposingPeers = opposingPeersByValue.computeIfAbsent(ownValue, _ -> new HashSet<>());
+                if (opposingPeers.add(peer) && opposingPeers.size() == statesByPeer.size()) {
+                    overruledValues.add(ownValue);
+                }
+            }
+        }
+    }
+
     private void updateProgress() {
         boolean hasAllPeers = statesByPeer.values().stream().allMatch(state -> state == PeerState.COPIED);
         // Only one disk may be lost at a time, so two new disks are those of a new group.
         boolean isGroupNew = isDiskNew && hasNewPeer;
+        boolean wasLoaded = isLoaded;
         isLoaded |= !statesByPeer.containsValue(PeerState.COPYING)
                 && (hasAllPeers || isGroupNew || (!isDiskNew && hasUsedPeer));
+        wasCompleteAtLoad |= isLoaded && !wasLoaded && (hasAllPeers || isGroupNew);
         isComplete = isLoaded && (hasAllPeers || isGroupNew || hasCompletePeer);
         if (isDiskNew && hasAllPeers) {
             isDiskNew = false;

@@ -11,6 +11,8 @@ import org.signonce.protocol.codec.Encodable;
  * @param nextRequest null after the last entry of the last table
  * @param isDiskNew whether the sender itself has yet to copy the tables of all peers to a new disk
  * @param isComplete the sender's {@link FingerprintCopier#isComplete}
+ * @param wasCompleteAtLoad whether the sending process had the tables of all members before it assigned anything, so that even a
+ *     rolled-back disk has not made it replace an assignment
  */
 @SuppressWarnings("ArrayRecordComponent")
 record FingerprintCopyPage(
@@ -19,7 +21,8 @@ record FingerprintCopyPage(
         long[] keysAndValues,
         @Nullable FingerprintCopyRequest nextRequest,
         boolean isDiskNew,
-        boolean isComplete)
+        boolean isComplete,
+        boolean wasCompleteAtLoad)
         implements Encodable {
     static final int MAX_ENTRIES = 1 << 16;
 
@@ -30,12 +33,16 @@ record FingerprintCopyPage(
                 FingerprintMessage.readPage(reader, MAX_ENTRIES),
                 reader.readOptional(FingerprintCopyRequest::readFrom),
                 reader.readBoolean(),
+                reader.readBoolean(),
                 reader.readBoolean());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         FingerprintMessage.writePage(writer.writeVarint(tableIndex).writeVarint(epoch), keysAndValues);
-        writer.writeOptional(nextRequest).writeBoolean(isDiskNew).writeBoolean(isComplete);
+        writer.writeOptional(nextRequest)
+                .writeBoolean(isDiskNew)
+                .writeBoolean(isComplete)
+                .writeBoolean(wasCompleteAtLoad);
     }
 }

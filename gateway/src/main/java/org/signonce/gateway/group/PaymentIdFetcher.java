@@ -18,9 +18,14 @@ import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
-/** Restores payment IDs from the ledger, one payment at a time, while {@link RecentSpends#isComplete} is false. */
+/**
+ * Restores payment IDs from the ledger, one payment at a time, while {@link RecentSpends#isComplete} is false. Once it has read the
+ * {@link SettledPaymentIds}, a payment with a new ID needs no lookup, and so no ledger.
+ */
 public final class PaymentIdFetcher {
     private static final int MAX_CALLS = 32;
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final PaymentId PROBE_ID = new PaymentId(0, 0, 1);
 
     private final Environment environment;
     private final LedgerClient ledger;
@@ -29,18 +34,79 @@ public final class PaymentIdFetcher {
     /** Merchants take turns. */
     private final SequencedMap<PublicKey, SequencedSet<Query>> unsentQueriesByMerchant = new LinkedHashMap<>();
 
+    private final MerchantRegistry merchants;
+    private final int requiredIdCount;
+    private SettledPaymentIds settledIds;
+    private long gapCount;
     private int callCount;
+    private boolean hasProbeFailed;
 
-    /** {@code ledger} must make one attempt per call. */
-    public PaymentIdFetcher(Environment environment, LedgerClient ledger, RecentSpends recentSpends) {
+    /** {@code ledger} must make one attempt per call. The ledger mixes the payments of the acquirer's {@code groupCount} groups. */
+    public PaymentIdFetcher(
+            Environment environment,
+            LedgerClient ledger,
+            RecentSpends recentSpends,
+            MerchantRegistry merchants,
+            int groupCount) {
         this.environment = environment;
         this.ledger = ledger;
         this.recentSpends = recentSpends;
+        this.merchants = merchants;
+        this.requiredIdCount = groupCount * RecentSpends.MIN_PAYMENT_IDS;
+        this.settledIds = new SettledPaymentIds(environment, ledger, recentSpends::computePaymentKey, requiredIdCount);
+    }
+
+    public void start() {
+        environment.schedule(CHECK_INTERVAL, this::scanPeriodically);
     }
 
     /** Returns whether {@code spend} needs {@link #fetchPaymentId} before it may be accepted. */
     public boolean needsFetch(Spend spend) {
-        return !recentSpends.isComplete() && spend.isMerchantPayment();
+        return !recentSpends.isComplete()
+                && spend.isMerchantPayment()
+                && getSettledIds().mayContainPaymentId(spend);
+    }
+
+    /** Returns whether every payment to a merchant needs a lookup, and the ledger answers none. */
+    public boolean isWaitingForLedger() {
+        return hasProbeFailed && !recentSpends.isComplete() && !getSettledIds().hasFinishedScan();
+    }
+
+    private SettledPaymentIds getSettledIds() {
+        if (gapCount != recentSpends.getGapCount()) {
+            gapCount = recentSpends.getGapCount();
+            resetSettledIds();
+        }
+        return settledIds;
+    }
+
+    private void resetSettledIds() {
+        settledIds.cancelScan();
+        settledIds = new SettledPaymentIds(environment, ledger, recentSpends::computePaymentKey, requiredIdCount);
+    }
+
+    private void scanPeriodically() {
+        if (recentSpends.isComplete() || !recentSpends.isLoaded()) {
+            resetSettledIds();
+            finishCheck(false, 0);
+            return;
+        }
+        List<PublicKey> registered = merchants.listRegisteredMerchants();
+        getSettledIds().scanMerchants(registered);
+        if (registered.isEmpty() || settledIds.hasFinishedScan()) {
+            finishCheck(false, registered.size());
+        } else {
+            ledger.getMerchantQueries()
+                    .findPayments(
+                            new PaymentQuery(registered.getFirst(), List.of(), List.of(PROBE_ID), true),
+                            result -> finishCheck(result instanceof CallResult.Failure, registered.size()));
+        }
+    }
+
+    private void finishCheck(boolean isProbeFailure, int merchantCount) {
+        hasProbeFailed = isProbeFailure;
+        environment.schedule(
+                CHECK_INTERVAL.plus(MerchantListPoller.getPacingDelay(merchantCount)), this::scanPeriodically);
     }
 
     /**

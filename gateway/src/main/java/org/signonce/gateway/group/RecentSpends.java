@@ -23,7 +23,7 @@ import org.signonce.runtime.storage.Storage;
 public final class RecentSpends {
     private static final String PAYMENT_ID_LOG_NAME = "payment-ids";
     /** Twice this many take 24 MB. The distance to 2^19 is for the entries that reach a generation after its end. */
-    private static final int MIN_PAYMENT_IDS = 505_000;
+    static final int MIN_PAYMENT_IDS = 505_000;
 
     private static final int MIN_TRANSFERS = 1 << 17;
 
@@ -79,6 +79,25 @@ public final class RecentSpends {
     /** Returns false while a member that has been down since the whole group stopped may be the only holder of a payment ID. */
     public boolean isComplete() {
         return copier.isComplete();
+    }
+
+    /** See {@link FingerprintCopier#getGapCount}. */
+    long getGapCount() {
+        return copier.getGapCount();
+    }
+
+    /** Returns whether this process has just started and lacks its peers' tables, so that {@link #isOverruled} may soon change. */
+    public boolean isCopying() {
+        return copier.isCopying();
+    }
+
+    public boolean hasOverruledSpends() {
+        return !copier.getOverruledValues().isEmpty();
+    }
+
+    /** Returns whether all peers have assigned the payment ID of {@code spend} otherwise, and have never confirmed it. */
+    public boolean isOverruled(Spend spend) {
+        return copier.getOverruledValues().contains(computeSpendValue(spend));
     }
 
     public void flushPaymentIds(Runnable onDurable) {
@@ -210,7 +229,7 @@ public final class RecentSpends {
         return spend.isMerchantPayment() ? computePaymentKey(spend) : computeSpendValue(spend);
     }
 
-    private long computePaymentKey(Spend spend) {
+    long computePaymentKey(Spend spend) {
         Hash payee = spend.payee().key().point();
         PaymentId paymentId = spend.paymentId();
         long key = mix(mix(seed, payee.word0()), payee.word1());

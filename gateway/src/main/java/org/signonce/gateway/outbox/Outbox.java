@@ -353,7 +353,10 @@ public final class Outbox {
         }
         lastTickMillis = nowMillis;
         replicator.sendHeartbeat(createHeartbeat());
-        replica.takeOverEntries();
+        // The copy shows which recovered certificates have lost their payment IDs.
+        if (kind != OutboxKind.CERTIFICATES || !recentSpends.isCopying()) {
+            replica.takeOverEntries();
+        }
         store.writeCheckpoint();
         store.loadSpilledRecords();
         // The age of the certificates' backlog is that of the first record, so they keep their order.

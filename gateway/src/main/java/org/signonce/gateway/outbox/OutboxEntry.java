@@ -34,6 +34,11 @@ public final class OutboxEntry {
         this.origin = origin;
     }
 
+    /** Returns whether the entry was read from the log or copied from a peer's. */
+    public boolean isRecovered() {
+        return origin == Origin.RECOVERED;
+    }
+
     public int getRoute() {
         return route;
     }

@@ -82,6 +82,9 @@ final class PaymentAttempt implements CertificateRequest {
     /** Set by the {@link PaymentQueue} while the attempt counts against its window. */
     boolean occupiesWindow;
 
+    /** Whether the attempt has looked its payment ID up on the ledger. It is queued only if that succeeds. */
+    boolean hasFetchedPaymentId;
+
     private final int extraVotes;
     private final List<PaymentListener> listeners = new ArrayList<>(1);
     private State state;

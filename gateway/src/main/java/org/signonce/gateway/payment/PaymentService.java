@@ -253,6 +253,7 @@ public final class PaymentService {
             }
         };
         if (paymentIds.needsFetch(spend)) {
+            attempt.hasFetchedPaymentId = true;
             paymentIds.fetchPaymentId(
                     spend, Duration.ofMillis(Math.max(0, attempt.deadlineMillis - nowMillis)), onFetched);
         } else {
@@ -328,6 +329,10 @@ public final class PaymentService {
         Validation validation = recentSpends.isReversed(spend)
                 ? Validation.ofRefusal(RefusalCode.REVERSED)
                 : timeCheck.validatePayment(attempt.getPayment());
+        if (validation instanceof Validation.Valid) {
+            validation = Validation.require(
+                    attempt.hasFetchedPaymentId || !paymentIds.needsFetch(spend), RefusalCode.UNAVAILABLE);
+        }
         if (validation instanceof Validation.Valid) {
             validation = Validation.require(recentSpends.tryAssignPaymentId(spend), RefusalCode.WRONG_PAYMENT_ID);
         }

@@ -61,8 +61,8 @@ public final class CertificateSubmitter implements Outbox.Processor {
         for (int partition = 0; partition < directory.ledgerPartitions().size(); partition++) {
             RelayFinder relays = new RelayFinder(environment, directory, receiver, self, partition);
             BundleRouter router = new BundleRouter(environment, directory.parameters(), ledger, relays, partition);
-            submitters.add(
-                    new PartitionSubmitter(environment, networkId, router, outbox, partition, this::handleDecisions));
+            submitters.add(new PartitionSubmitter(
+                    environment, networkId, router, outbox, recentSpends, partition, this::handleDecisions));
         }
     }
 
