@@ -53,34 +53,16 @@ class FinalRefusalTest {
     }
 
     @Test
-    void transferOfAnInvalidPayoutRunsOnlyInItsAcceptedCorrection() {
-        List<SignedOperation> transfers = List.of(signTransfer(40));
-        ledger.apply(
-                new Operation.AddNote(merchant.getPublicKey(), PayoutTransfers.createInvalidSubject(NONCE), "invalid"),
-                reversalKey);
-        issueAndRestart();
-        assertThat(submitOperations(transfers)).isInstanceOf(CallResult.Failure.class);
-
-        addPayoutNote(PayoutTransfers.computeDigest(networkId, transfers));
-
-        assertThat(submitOperations(transfers).getOrThrow().getFirst().outcome())
-                .isEqualTo(Outcome.APPLIED);
-    }
-
-    @Test
     void acquirerCannotRunAPartOfAnInvalidPayoutThatTheMerchantAbandoned() {
-        List<SignedOperation> part = List.of(signTransfer(40), signTransfer(50)).subList(0, 1);
-        ledger.apply(
-                new Operation.AddNote(merchant.getPublicKey(), PayoutTransfers.createInvalidSubject(NONCE), "invalid"),
-                reversalKey);
-        issueAndRestart();
-        addPayoutNote(PayoutTransfers.computeDigest(networkId, part));
+List<SignedOperation> part = List.of(signTransfer(40));
+addPayoutNote("invalid");
+issueAndRestart();
 
-        CallResult<?> result = submitOperations(part);
+Decision acceptance = ledger.submit(new Operation.AddNote(merchant.getPublicKey(), PayoutTransfers.createSubject(NONCE), PayoutTransfers.computeDigest(networkId, part)), reversalKey);
 
-        expectFailure(
-                "the valid rows of an invalid payout can be paid without the merchant",
-                () -> assertThat(result).isInstanceOf(CallResult.Failure.class));
+assertThat(acceptance.outcome()).isEqualTo(Outcome.ALREADY_REGISTERED);
+assertThat(submitOperations(part)).isInstanceOf(CallResult.Failure.class);
+assertThat(ledger.getBalance(merchant)).isEqualTo(1000);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.signonce.systemtests;
 
+import org.signonce.protocol.rpc.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.protocol.ExpectedFailure.expectFailure;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
@@ -327,10 +328,25 @@ class BackOfficeTest {
         CallResult<Decision> replay = proxy.await(
                 callback -> new LedgerClient(proxy, CLUSTER.getNetwork()).submitOperation(transfer, callback));
 
-        expectFailure(
-                "a payout body that does not parse stores no refusal",
-                () -> assertThat(replay).isInstanceOf(CallResult.Failure.class));
-    }
+        assertThat(replay).extracting("code").isEqualTo(ErrorCode.FAILED_PRECONDITION);
+}
+
+@Test
+void invalidPayoutUsesUpItsIdUnlessThatIsPaid() throws Exception {
+PublicKey recipient = ClusterExtension.generateKey().getPublicKey();
+CLUSTER.issueFunds(merchant.key.getPublicKey(), 100);
+Map<String, Object> paid = signPayout(CLUSTER, merchant.key, "paid", recipient, 5);
+merchant.call("/v1/payouts", paid).requireSuccess();
+Map<String, Object> part = signPayout(CLUSTER, merchant.key, "duplicate", recipient, 7);
+Object row = ((List<?>) part.getOrDefault("transfers", List.of())).getFirst();
+
+merchant.call("/v1/payouts", Map.of("payout_id", "duplicate", "transfers", List.of(row, row))).requireError(400, "invalid_parameter", "recipient");
+merchant.call("/v1/payouts", Map.of("payout_id", "paid")).requireError(400, "invalid_parameter", "transfers");
+
+merchant.call("/v1/payouts", part).requireError(409, "payout_id_reused", "payout_id");
+assertThat(merchant.call("/v1/payouts", paid).requireSuccess().get("repeated").asBoolean()).isTrue();
+assertThat(merchant.get("/v1/settlement").get("available_balance").asLong()).isEqualTo(95);
+}
 
     /** The report is larger than the sockets' buffers, so the gateway needs the ledger again after the client resumes. */
     @Test

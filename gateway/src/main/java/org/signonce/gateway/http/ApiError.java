@@ -101,7 +101,11 @@ record ApiError(
         return new ApiError(status, refusal.getExternalName(), refusal.getDescription(), param, refusal.isRetryable());
     }
 
-    /** Returns the JSON form, in which {@code param} is present even if it is null. */
+    ApiError appendMessage(String sentence) {
+return new ApiError(status, code, message + ". " + sentence, param, retryable, allowedMethods);
+}
+
+/** Returns the JSON form, in which {@code param} is present even if it is null. */
     JsonNode toJson() {
         var body = Json.getMapper().createObjectNode();
         body.putObject("error")

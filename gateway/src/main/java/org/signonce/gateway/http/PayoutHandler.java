@@ -42,7 +42,12 @@ record PayoutHandler(
             "payout_id",
             false);
 
-    private record Payout(String id, List<SignedOperation> transfers, long totalAmount, Operation.AddNote note) {
+    private static final ApiError ID_REFUSED = new ApiError(
+409, "payout_id_reused", "an invalid request had this payout_id, which stays refused; nothing was paid. Sign the payout under a new ID", "payout_id", false);
+
+private static final String INVALID_NOTE_TEXT = "invalid";
+
+private record Payout(String id, List<SignedOperation> transfers, long totalAmount, Operation.AddNote note) {
         Operation.AddNote createRefusalNote() {
             return new Operation.AddNote(note.account(), note.subject(), "refused " + note.text());
         }
@@ -61,34 +66,32 @@ record PayoutHandler(
     }
 
     private Runnable prepareStep(ApiRequest request, Exchange exchange) {
-        Parameters body;
-        String payoutId;
-        try {
-            body = request.parseBody(List.of("payout_id", "transfers"));
-            payoutId = body.getText("payout_id");
-        } catch (ApiException exception) {
-            return () -> exchange.sendError(exception.getError());
-        }
         PublicKey merchant = request.requireMerchant();
-        try {
-            Payout payout = parsePayout(merchant, payoutId, body);
+try {
+Payout payout = parsePayout(merchant, request.parseBody(List.of("payout_id", "transfers")));
             // The balance is read before the digest, which a concurrent copy of this request stores before it debits.
             return () -> ledger.getAccountDetails(
                     payout.note().account(),
                     AccountHandlers.forwardFailure(exchange, account -> startPayout(exchange, payout, account)));
         } catch (ApiException exception) {
-            return () -> refuseInvalidPayout(exchange, merchant, payoutId, exception.getError());
+            String payoutId = Parameters.findScalarText(request.body().get(), "payout_id");
+if (payoutId == null) {
+return () -> exchange.sendError(exception.getError().appendMessage("Signed transfers stay valid, so repeat the request with their payout_id"));
+}
+return () -> refuseInvalidPayout(exchange, merchant, payoutId, exception.getError());
         }
     }
 
-    /** The request may hold valid transfers, which nobody may replay. A corrected list can still use {@code payoutId}. */
-    private void refuseInvalidPayout(Exchange exchange, PublicKey merchant, String payoutId, ApiError error) {
-        Hash subject = PayoutTransfers.createInvalidSubject(PayoutTransfers.computeNonce(networkId, payoutId));
-        notes.storeNote(
-                exchange, new Operation.AddNote(merchant, subject, "invalid"), error, () -> exchange.sendError(error));
-    }
+    /** Each transfer has its own signature, so anyone could correct the list by omitting rows. No list may use {@code payoutId} again. */
+private void refuseInvalidPayout(Exchange exchange, PublicKey merchant, String payoutId, ApiError error) {
+Hash subject = PayoutTransfers.createSubject(PayoutTransfers.computeNonce(networkId, payoutId));
+notes.storeNote(exchange, new Operation.AddNote(merchant, subject, INVALID_NOTE_TEXT),
+error.appendMessage("The answer to an earlier request with this payout_id still applies"),
+() -> exchange.sendError(error.appendMessage("Nothing was paid, and this payout_id stays refused; sign the corrected payout under a new ID")));
+}
 
-    private Payout parsePayout(PublicKey merchant, String payoutId, Parameters body) {
+private Payout parsePayout(PublicKey merchant, Parameters body) {
+String payoutId = body.getText("payout_id");
         long nonce = PayoutTransfers.computeNonce(networkId, payoutId);
         Map<PublicKey, SignedOperation> transfers = new LinkedHashMap<>();
         long totalAmount = 0;
@@ -124,7 +127,7 @@ record PayoutHandler(
         Operation.AddNote note = payout.note();
         Consumer<List<String>> onDigest = stored -> {
             ApiError idError = MerchantIds.findError("payout_id", payout.id());
-            if (stored.getFirst().isEmpty() && idError != null) {
+            if (idError != null && (stored.getFirst().isEmpty() || stored.getFirst().equals(INVALID_NOTE_TEXT))) {
                 refuseInvalidPayout(exchange, note.account(), payout.id(), idError);
             } else if (stored.getFirst().isEmpty()) {
                 decidePayout(exchange, payout, account);
@@ -133,7 +136,7 @@ record PayoutHandler(
             } else if (stored.getFirst().equals(payout.createRefusalNote().text())) {
                 sendShortage(exchange, "the balance did not cover this payout when it first arrived");
             } else {
-                exchange.sendError(ID_REUSED);
+                exchange.sendError(stored.getFirst().equals(INVALID_NOTE_TEXT) ? ID_REFUSED : ID_REUSED);
             }
         };
         ledger.getMerchantQueries()

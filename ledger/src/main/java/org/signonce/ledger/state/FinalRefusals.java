@@ -103,11 +103,7 @@ public final class FinalRefusals {
 
     private boolean isRefusedPayout(PayoutKey payout, List<SignedOperation> transfers) {
         String text = notes.findText(payout.account(), PayoutTransfers.createSubject(payout.nonce()));
-        boolean isRefused = text.isEmpty()
-                ? !notes.findText(payout.account(), PayoutTransfers.createInvalidSubject(payout.nonce()))
-                        .isEmpty()
-                : !text.equals(PayoutTransfers.computeDigest(parameters.networkId(), transfers));
-        return isRefused
+        return !text.isEmpty() && !text.equals(PayoutTransfers.computeDigest(parameters.networkId(), transfers))
                 && DataNotLoaded.mapEach(transfers, signed -> isDecided(signed.id()))
                         .contains(false);
     }

@@ -20,7 +20,7 @@ public final class PayoutTransfers {
     /** The first word of a subject. Gateways use 1 and 2 for taps and refunds. */
     private static final int SUBJECT_TAG = 3;
 
-    private static final int INVALID_SUBJECT_TAG = 4;
+    
 
     private PayoutTransfers() {}
 
@@ -36,10 +36,7 @@ public final class PayoutTransfers {
         return new Hash(SUBJECT_TAG, nonce, 0, 0);
     }
 
-    /** Returns the subject of a note that holds back all transfers with {@code nonce} until a corrected payout is accepted. */
-    public static Hash createInvalidSubject(long nonce) {
-        return new Hash(INVALID_SUBJECT_TAG, nonce, 0, 0);
-    }
+    
 
     /** Returns the text of the note that lets exactly these {@code transfers} run. */
     public static String computeDigest(NetworkId networkId, Collection<SignedOperation> transfers) {
