@@ -2,7 +2,6 @@ package org.signonce.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.cli.CommandOutcome.runCommand;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
+import org.signonce.cluster.TokenFiles;
 import org.signonce.runtime.config.AtomicFiles;
 
 /** No command overwrites a key, and a backup holds every key. */
@@ -111,40 +111,20 @@ class KeyProtectionTest {
     }
 
     @Test
-    void offlineRevocationRefusesAKeyOfNoMerchant() {
-        CommandOutcome outcome = runCommand(
-                "merchant",
-                "revoke-key",
-                "--merchant",
-                createAccount(directory.resolve("other.key")),
-                "--token-secret",
-                cluster.resolve("organizations/acquirer/token.secret"));
+    void revocationThatNoGatewayChecksNeedsTheOfflineOption() throws IOException {
+        String merchant = "--merchant=" + createAccount(directory.resolve("merchant.key"));
+        TokenFiles files = TokenFiles.ofDirectory(cluster.resolve("organizations/acquirer"));
+        String secret = "--token-secret=" + files.secretFile();
 
-        expectFailure(
-                "revoke-key with --token-secret checks neither the merchant nor the list",
-                () -> assertThat(outcome.exitCode()).isNotZero());
-    }
+        CommandOutcome unanswered = runCommand("merchant", "revoke-key", merchant, "--cluster", cluster);
+        CommandOutcome unconnected =
+                runCommand("merchant", "revoke-key", merchant, secret, "--network", directory.resolve("absent.json"));
 
-    @Test
-    void revocationThatIsRepeatedWhileNoGatewayAnswersRevokesOneKey() throws IOException {
-        Object[] arguments = {
-            "merchant",
-            "revoke-key",
-            "--merchant",
-            createAccount(directory.resolve("merchant.key")),
-            "--cluster",
-            cluster
-        };
-        Path file = cluster.resolve("organizations/acquirer/revocations.json");
-        assertThat(runCommand(arguments).stderr()).contains("Repeat the command");
-        String firstContent = Files.readString(file);
-
-        runCommand(arguments);
-
-        String secondContent = Files.readString(file);
-        expectFailure(
-                "a repeated revoke-key also revokes the replacement key",
-                () -> assertThat(secondContent).isEqualTo(firstContent));
+        assertThat(unanswered.stderr()).contains("nothing was revoked", "Repeat the command");
+        assertThat(unconnected.stderr()).contains("nothing was revoked", "--offline");
+        assertThat(files.readRevocations()).isEmpty();
+        runCommand("merchant", "revoke-key", merchant, secret, "--offline").requireSuccess();
+        assertThat(files.readRevocations()).hasSize(1);
     }
 
     @Test

@@ -1,7 +1,6 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,15 +53,20 @@ class FinalRefusalTest {
 
     @Test
     void acquirerCannotRunAPartOfAnInvalidPayoutThatTheMerchantAbandoned() {
-List<SignedOperation> part = List.of(signTransfer(40));
-addPayoutNote("invalid");
-issueAndRestart();
+        List<SignedOperation> part = List.of(signTransfer(40));
+        addPayoutNote("invalid");
+        issueAndRestart();
 
-Decision acceptance = ledger.submit(new Operation.AddNote(merchant.getPublicKey(), PayoutTransfers.createSubject(NONCE), PayoutTransfers.computeDigest(networkId, part)), reversalKey);
+        Decision acceptance = ledger.submit(
+                new Operation.AddNote(
+                        merchant.getPublicKey(),
+                        PayoutTransfers.createSubject(NONCE),
+                        PayoutTransfers.computeDigest(networkId, part)),
+                reversalKey);
 
-assertThat(acceptance.outcome()).isEqualTo(Outcome.ALREADY_REGISTERED);
-assertThat(submitOperations(part)).isInstanceOf(CallResult.Failure.class);
-assertThat(ledger.getBalance(merchant)).isEqualTo(1000);
+        assertThat(acceptance.outcome()).isEqualTo(Outcome.ALREADY_REGISTERED);
+        assertThat(submitOperations(part)).isInstanceOf(CallResult.Failure.class);
+        assertThat(ledger.getBalance(merchant)).isEqualTo(1000);
     }
 
     @Test

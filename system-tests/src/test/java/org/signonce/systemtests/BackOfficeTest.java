@@ -1,8 +1,6 @@
 package org.signonce.systemtests;
 
-import org.signonce.protocol.rpc.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -45,6 +43,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -244,9 +243,7 @@ class BackOfficeTest {
                 return false;
             }
         });
-        expectFailure(
-                "a gateway with a new disk and an outdated list accepts a revoked key until it reaches a peer",
-                () -> assertThat(isolatedStatus.get()).isNotEqualTo(200));
+        assertThat(isolatedStatus.get()).isEqualTo(503);
         CLUSTER.getCluster().startAll(_ -> {});
 
         assertThat(api.probeEvidenceStream(0, revoked)).isEqualTo(401);
@@ -256,6 +253,8 @@ class BackOfficeTest {
         assertThat(CLUSTER.runCommand(
                                 "merchant",
                                 "revoke-key",
+                                "--token-secret",
+                                files.secretFile(),
                                 "--merchant",
                                 ClusterExtension.generateKey().getPublicKey())
                         .stderr())
@@ -329,24 +328,30 @@ class BackOfficeTest {
                 callback -> new LedgerClient(proxy, CLUSTER.getNetwork()).submitOperation(transfer, callback));
 
         assertThat(replay).extracting("code").isEqualTo(ErrorCode.FAILED_PRECONDITION);
-}
+    }
 
-@Test
-void invalidPayoutUsesUpItsIdUnlessThatIsPaid() throws Exception {
-PublicKey recipient = ClusterExtension.generateKey().getPublicKey();
-CLUSTER.issueFunds(merchant.key.getPublicKey(), 100);
-Map<String, Object> paid = signPayout(CLUSTER, merchant.key, "paid", recipient, 5);
-merchant.call("/v1/payouts", paid).requireSuccess();
-Map<String, Object> part = signPayout(CLUSTER, merchant.key, "duplicate", recipient, 7);
-Object row = ((List<?>) part.getOrDefault("transfers", List.of())).getFirst();
+    @Test
+    void invalidPayoutUsesUpItsIdUnlessThatIsPaid() throws Exception {
+        PublicKey recipient = ClusterExtension.generateKey().getPublicKey();
+        CLUSTER.issueFunds(merchant.key.getPublicKey(), 100);
+        Map<String, Object> paid = signPayout(CLUSTER, merchant.key, "paid", recipient, 5);
+        merchant.call("/v1/payouts", paid).requireSuccess();
+        Map<String, Object> part = signPayout(CLUSTER, merchant.key, "duplicate", recipient, 7);
+        Object row = ((List<?>) part.getOrDefault("transfers", List.of())).getFirst();
 
-merchant.call("/v1/payouts", Map.of("payout_id", "duplicate", "transfers", List.of(row, row))).requireError(400, "invalid_parameter", "recipient");
-merchant.call("/v1/payouts", Map.of("payout_id", "paid")).requireError(400, "invalid_parameter", "transfers");
+        merchant.call("/v1/payouts", Map.of("payout_id", "duplicate", "transfers", List.of(row, row)))
+                .requireError(400, "invalid_parameter", "recipient");
+        merchant.call("/v1/payouts", Map.of("payout_id", "paid")).requireError(400, "invalid_parameter", "transfers");
 
-merchant.call("/v1/payouts", part).requireError(409, "payout_id_reused", "payout_id");
-assertThat(merchant.call("/v1/payouts", paid).requireSuccess().get("repeated").asBoolean()).isTrue();
-assertThat(merchant.get("/v1/settlement").get("available_balance").asLong()).isEqualTo(95);
-}
+        merchant.call("/v1/payouts", part).requireError(409, "payout_id_reused", "payout_id");
+        assertThat(merchant.call("/v1/payouts", paid)
+                        .requireSuccess()
+                        .get("repeated")
+                        .asBoolean())
+                .isTrue();
+        assertThat(merchant.get("/v1/settlement").get("available_balance").asLong())
+                .isEqualTo(95);
+    }
 
     /** The report is larger than the sockets' buffers, so the gateway needs the ledger again after the client resumes. */
     @Test

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
 import org.signonce.cli.common.NetworkOptions;
@@ -11,6 +12,7 @@ import org.signonce.cli.common.Output;
 import org.signonce.client.Ledger;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
+import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.TokenFiles;
 import org.signonce.protocol.api.gateway.CredentialScope;
@@ -20,6 +22,7 @@ import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.directory.NetworkDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -73,10 +76,8 @@ public final class MerchantCommand {
             return new CredentialScope(getMerchant(network, merchantHex), terminalId);
         }
 
-        /** Returns null if {@code --token-secret} is given. */
-        @Nullable
-        Deployment findDeployment() throws IOException {
-            return secretFile != null ? null : network.loadLocalCluster("--token-secret");
+        NetworkDirectory readNetwork() throws IOException {
+            return network.readNetwork();
         }
 
         TokenFiles getTokenFiles() throws IOException {
@@ -85,14 +86,14 @@ public final class MerchantCommand {
                     : TokenFiles.ofAcquirer(network.loadLocalCluster("--token-secret"));
         }
 
-        /** Returns the gateways' copies in the cluster directory, or none if {@code --token-secret} is given. */
-        List<TokenFiles> listGatewayFiles() throws IOException {
-            Deployment deployment = findDeployment();
-            if (deployment == null) {
+        /** Returns the gateways' lists in the cluster directory, or none if {@code --token-secret} is given. */
+        List<TokenFiles> listGatewayFiles(BiFunction<Deployment, NodeSpec, Path> getDirectory) throws IOException {
+            if (secretFile != null) {
                 return List.of();
             }
+            Deployment deployment = network.loadLocalCluster("--token-secret");
             return deployment.listNodes(Role.GATEWAY).stream()
-                    .map(node -> TokenFiles.ofDirectory(deployment.getNodeDirectory(node)))
+                    .map(node -> TokenFiles.ofDirectory(getDirectory.apply(deployment, node)))
                     .toList();
         }
     }

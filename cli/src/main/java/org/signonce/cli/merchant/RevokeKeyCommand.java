@@ -1,22 +1,25 @@
 package org.signonce.cli.merchant;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.Output;
 import org.signonce.cli.common.RetryRecord;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.TokenFiles;
 import org.signonce.cluster.admin.AcquirerQueries;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.config.ConfigException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "revoke-key",
@@ -27,6 +30,11 @@ final class RevokeKeyCommand implements Callable<Integer> {
 
     @Mixin
     private final Output output = new Output();
+
+    @Option(
+            names = "--offline",
+            description = "Check neither that the merchant is registered, nor that revocations.json is current.")
+    private boolean isOffline;
 
     @Override
     public Integer call() throws IOException {
@@ -42,19 +50,12 @@ final class RevokeKeyCommand implements Callable<Integer> {
     }
 
     private void revokeKey(TokenFiles files, CredentialScope scope, RetryRecord retry) throws IOException {
-        Deployment deployment = options.findDeployment();
-        boolean isListCurrent = deployment == null || synchronizeList(deployment, files, scope.merchant());
-        int nextCount = Collections.frequency(files.readRevocations(), scope) + 1;
-        int count = isListCurrent ? retry.storeIfAbsent("target_count", Integer.class, nextCount) : nextCount;
-        files.addRevocations(Collections.nCopies(count, scope), options.listGatewayFiles());
-        if (!isListCurrent) {
-            throw new CommandException(
-                    ExitCode.UNAVAILABLE,
-                    "unavailable",
-                    ("%s has the revocation, but no gateway of version 0.4.0 or later answers, so a newer key that this list does not know may stay valid. Repeat the command"
-                                    + " once a gateway runs, or pass --token-secret to rely on this list")
-                            .formatted(files.getRevocationFile()));
+        if (!isOffline && !retry.isResumed()) {
+            synchronizeList(files, scope.merchant());
         }
+        int nextCount = Collections.frequency(files.readRevocations(), scope) + 1;
+        int count = retry.storeIfAbsent("target_count", Integer.class, nextCount);
+        files.addRevocations(Collections.nCopies(count, scope), options.listGatewayFiles(Deployment::getNodeDirectory));
         String text =
                 "Revoked. Copy %s to each gateway that runs on another machine.".formatted(files.getRevocationFile());
         output.printResult(
@@ -71,19 +72,43 @@ final class RevokeKeyCommand implements Callable<Integer> {
                         : text);
     }
 
-    /** Adds the revocations that a restored list lacks, and returns false if no gateway answers. */
-    private boolean synchronizeList(Deployment deployment, TokenFiles files, PublicKey merchant) throws IOException {
-        try (var admin = new AcquirerQueries(deployment)) {
+    /** Adds the revocations that a restored list lacks. Without them, the command would revoke an old key again. */
+    private void synchronizeList(TokenFiles files, PublicKey merchant) throws IOException {
+        List<List<CredentialScope>> lists = new ArrayList<>();
+        try (AcquirerQueries admin = openQueries(files)) {
             if (admin.isForeignAccount(merchant)) {
                 throw new CommandException(
                         ExitCode.REFUSED,
                         "unknown_merchant",
-                        "nothing was revoked: %s is no merchant of this acquirer; check --merchant"
+                        "nothing was revoked: %s is no merchant of this acquirer; check --merchant, or pass --offline if it has yet to register"
                                 .formatted(merchant));
             }
-            Optional<List<CredentialScope>> revocations = admin.fetchRevocations();
-            files.addRevocations(revocations.orElse(List.of()), List.of());
-            return revocations.isPresent();
+            admin.fetchRevocations().ifPresent(lists::add);
+        }
+        if (lists.isEmpty()) {
+            options.listGatewayFiles(Deployment::getDataDirectory)
+                    .forEach(stored -> stored.findRevocations().ifPresent(lists::add));
+        }
+        if (lists.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "unavailable",
+                    "nothing was revoked: no gateway answers, so %s may be outdated. Repeat the command once a gateway runs, or pass --offline to rely on that list"
+                            .formatted(files.getRevocationFile()));
+        }
+        files.addRevocations(lists.stream().reduce(List.of(), TokenFiles::mergeRevocations), List.of());
+    }
+
+    private AcquirerQueries openQueries(TokenFiles files) {
+        try {
+            return new AcquirerQueries(
+                    options.readNetwork(),
+                    new OrganizationDirectory(files.secretFile().resolveSibling("")));
+        } catch (IOException | ConfigException exception) {
+            throw new IllegalArgumentException(
+                    "nothing was revoked: the checks need the network file, and the acquirer's admin.pem and signing.key beside token.secret; --offline skips them: "
+                            + exception.getMessage(),
+                    exception);
         }
     }
 }

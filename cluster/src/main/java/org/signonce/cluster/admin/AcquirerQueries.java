@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.signonce.client.ledger.LedgerClient;
-import org.signonce.cluster.Deployment;
+import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.TokenFiles;
 import org.signonce.cluster.node.KeyRevocationService;
 import org.signonce.protocol.api.gateway.CredentialScope;
@@ -15,25 +15,36 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.tls.TlsIdentity;
 
 /** The blocking queries of an acquirer's administrator. */
 public final class AcquirerQueries implements AutoCloseable {
     private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(5);
 
-    private final AdminSession session;
+    private final NetworkDirectory directory;
+    private final SigningKey key;
+    private final String organization;
+    private final ProductionEnvironment environment;
 
-    public AcquirerQueries(Deployment deployment) {
-        session = new AdminSession(deployment, Deployment.ACQUIRER_ORGANIZATION, LEDGER_TIMEOUT, _ -> {});
+    public AcquirerQueries(NetworkDirectory directory, OrganizationDirectory keys) {
+        this.directory = directory;
+        key = keys.readSigningKey();
+        TlsIdentity identity = keys.readAdminIdentity();
+        organization = identity.getOrganization();
+        environment = ProductionEnvironment.builder("admin", directory)
+                .setIdentity(identity)
+                .build();
     }
 
     /** Returns the API key revocations of all gateways that answer, or empty if none does. */
     public Optional<List<CredentialScope>> fetchRevocations() {
         List<CompletableFuture<CallResult<List<CredentialScope>>>> calls =
-                KeyRevocationService.listGateways(session.directory, session.organization).stream()
-                        .map(gateway -> session.environment.<CallResult<List<CredentialScope>>>submit(
-                                callback -> KeyRevocationService.fetchRevocations(
-                                        session.environment, gateway, Hash.ZERO, callback)))
+                KeyRevocationService.listGateways(directory, organization).stream()
+                        .map(gateway -> environment.<CallResult<List<CredentialScope>>>submit(callback ->
+                                KeyRevocationService.fetchRevocations(environment, gateway, Hash.ZERO, callback)))
                         .toList();
         return calls.stream()
                 .map(CompletableFuture::join)
@@ -44,18 +55,15 @@ public final class AcquirerQueries implements AutoCloseable {
 
     /** Returns true only if the ledger shows that {@code account} is no merchant of this acquirer. */
     public boolean isForeignAccount(PublicKey account) {
-        SigningKey key = session.keys.readSigningKey();
-        LedgerClient ledger =
-                new LedgerClient(session.environment, session.directory, LEDGER_TIMEOUT).setReaderKey(() -> key);
+        LedgerClient ledger = new LedgerClient(environment, directory, LEDGER_TIMEOUT).setReaderKey(() -> key);
         CallResult<AcquirerStatus> acquirer =
-                session.environment.await(callback -> ledger.getAcquirer(key.getPublicKey(), callback));
+                environment.await(callback -> ledger.getAcquirer(key.getPublicKey(), callback));
         if (!(acquirer instanceof CallResult.Success<AcquirerStatus>(AcquirerStatus status))
                 || status.isRevoked()
                 || !status.reversalKey().equals(key.getPublicKey())) {
             return false;
         }
-        CallResult<AccountDetails> result =
-                session.environment.await(callback -> ledger.getAccountDetails(account, callback));
+        CallResult<AccountDetails> result = environment.await(callback -> ledger.getAccountDetails(account, callback));
         return switch (result) {
             case CallResult.Success<AccountDetails>(AccountDetails details) ->
                 !key.getPublicKey().equals(details.status().reversalKey());
@@ -66,6 +74,6 @@ public final class AcquirerQueries implements AutoCloseable {
 
     @Override
     public void close() {
-        session.close();
+        environment.close();
     }
 }

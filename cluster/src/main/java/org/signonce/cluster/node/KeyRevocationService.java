@@ -1,11 +1,11 @@
 package org.signonce.cluster.node;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.signonce.cluster.FileReloader;
 import org.signonce.cluster.TokenFiles;
@@ -17,6 +17,7 @@ import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.config.ConfigException;
@@ -29,11 +30,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A gateway's revoked API keys: all that it has ever read in its file or learned from another gateway of its acquirer. The data
- * directory keeps them, so an outdated file makes no key valid again.
+ * directory keeps them, so an outdated file makes no key valid again. A gateway without a stored list
+ * authenticates nobody until a peer has answered.
  */
 public final class KeyRevocationService {
     private static final Logger LOG = LoggerFactory.getLogger(KeyRevocationService.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration FIRST_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final int PAGE_SIZE = 4096;
     private static final Domain DIGEST_DOMAIN = new Domain("gateway/revocations");
@@ -58,7 +61,9 @@ public final class KeyRevocationService {
     private final IoQueue fileQueue;
     private List<CredentialScope> revocations = List.of();
     private Hash digest = Hash.ZERO;
-    private int storedCount;
+
+    /** -1 while the data directory has no valid list. */
+    private int storedCount = -1;
 
     KeyRevocationService(Environment environment, NetworkId networkId, TokenAuthority authority, Path dataDirectory) {
         this.environment = environment;
@@ -75,7 +80,7 @@ public final class KeyRevocationService {
                 .toList();
     }
 
-    /** Reports the list of {@code gateway}, or an empty one if its digest is {@code knownDigest}. */
+    /** Reports the list of {@code gateway}, or an empty one if its digest is {@code knownDigest} or its release stores none. */
     public static void fetchRevocations(
             Environment environment,
             Endpoint gateway,
@@ -87,9 +92,10 @@ public final class KeyRevocationService {
     /** Only this first read of {@code files} throws for an invalid list. */
     void start(TokenFiles files, List<Endpoint> peers) {
         List<CredentialScope> configured = files.readRevocations();
-        List<CredentialScope> stored = readStoredList();
-        storedCount = stored.size();
-        adoptRevocations(TokenFiles.mergeRevocations(stored, configured));
+        Optional<List<CredentialScope>> stored = readStoredList();
+        storedCount = stored.map(List::size).orElse(-1);
+        authority.setAwaitingRevocations(stored.isEmpty() && !peers.isEmpty());
+        adoptRevocations(TokenFiles.mergeRevocations(stored.orElse(List.of()), configured));
         FileReloader.watchFile(environment, fileQueue, files::readRevocations, this::adoptRevocations);
         environment
                 .getNetwork()
@@ -121,17 +127,21 @@ public final class KeyRevocationService {
                             return;
                         }
                     }
-                    callback.accept(result.map(_ -> received));
+                    boolean storesNoList = result instanceof CallResult.Failure<?> failure
+                            && failure.code() == ErrorCode.UNKNOWN_METHOD;
+                    callback.accept(storesNoList ? new CallResult.Success<>(received) : result.map(_ -> received));
                 });
     }
 
     private void pollPeer(Endpoint peer) {
         fetchRevocations(environment, peer, digest, result -> {
             if (result instanceof CallResult.Success<List<CredentialScope>>(List<CredentialScope> list)
-                    && !list.isEmpty()) {
+                    && (!list.isEmpty() || storedCount < 0)) {
+                authority.setAwaitingRevocations(false);
                 adoptRevocations(list);
             }
-            environment.schedule(POLL_INTERVAL, () -> pollPeer(peer));
+            environment.schedule(
+                    authority.isAwaitingRevocations() ? FIRST_POLL_INTERVAL : POLL_INTERVAL, () -> pollPeer(peer));
         });
     }
 
@@ -147,20 +157,20 @@ public final class KeyRevocationService {
                     .forEach(writer::writeRaw);
             digest = networkId.hash(DIGEST_DOMAIN, writer);
         }
-        if (storedCount < merged.size()) {
+        if (storedCount < merged.size() && !authority.isAwaitingRevocations()) {
             storedCount = merged.size();
-            fileQueue.submit(() -> tryStoreList(merged), isStored -> storedCount = isStored ? storedCount : 0);
+            fileQueue.submit(() -> tryStoreList(merged), isStored -> storedCount = isStored ? storedCount : -1);
         }
     }
 
-    private List<CredentialScope> readStoredList() {
+    private Optional<List<CredentialScope>> readStoredList() {
         try {
-            return Files.exists(storedFiles.getRevocationFile()) ? storedFiles.readRevocations() : List.of();
+            return storedFiles.findRevocations();
         } catch (ConfigException exception) {
             LOG.warn(
                     "Replacing the stored key revocations by those of the file and the peers: {}",
                     exception.getMessage());
-            return List.of();
+            return Optional.empty();
         }
     }
 

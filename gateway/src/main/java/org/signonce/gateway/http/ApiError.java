@@ -102,10 +102,10 @@ record ApiError(
     }
 
     ApiError appendMessage(String sentence) {
-return new ApiError(status, code, message + ". " + sentence, param, retryable, allowedMethods);
-}
+        return new ApiError(status, code, message + ". " + sentence, param, retryable, allowedMethods);
+    }
 
-/** Returns the JSON form, in which {@code param} is present even if it is null. */
+    /** Returns the JSON form, in which {@code param} is present even if it is null. */
     JsonNode toJson() {
         var body = Json.getMapper().createObjectNode();
         body.putObject("error")

@@ -64,7 +64,10 @@ public final class HttpGatewayNode implements Node {
 
     @Override
     public @Nullable String findUnreadyReason() {
-        return gateway.findUnreadyReason();
+        String reason = gateway.findUnreadyReason();
+        return reason == null && gateway.getTokenAuthority().isAwaitingRevocations()
+                ? "waiting for the revoked API keys: start another gateway"
+                : reason;
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.codec.DecodeException;
@@ -68,6 +69,9 @@ final class HttpServer {
 
     /** Returns the credential in an Authorization header, or throws {@link ApiException}. */
     GatewayCredential authenticate(Channel channel, @Nullable String authorization) {
+        if (tokens.isAwaitingRevocations()) {
+            throw new ApiException(ApiError.ofRefusal(RefusalCode.UNAVAILABLE));
+        }
         GatewayCredential credential = parseCredential(authorization);
         if (credential == null || !tokens.verify(credential)) {
             throw new ApiException(ApiError.UNAUTHENTICATED);

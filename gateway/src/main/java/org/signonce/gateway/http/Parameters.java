@@ -1,10 +1,8 @@
 package org.signonce.gateway.http;
 
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.JsonParser;
-import java.util.regex.Matcher;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
@@ -14,7 +12,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.runtime.config.Json;
@@ -63,18 +63,22 @@ final class Parameters {
     }
 
     /** Returns the first field {@code name} in {@code body} if it is a string or a number, however invalid the rest of {@code body} is. */
-static @Nullable String findScalarText(byte[] body, String name) {
-String text = new String(body, StandardCharsets.UTF_8);
-Matcher field = Pattern.compile("\"" + name + "\"\\s*:").matcher(text);
-if (!field.find()) { return null; }
-try (JsonParser parser = Json.getMapper().createParser("[" + text.substring(field.end()))) {
-parser.nextToken();
-JsonToken value = parser.nextToken();
-return value == JsonToken.VALUE_STRING || value.isNumeric() ? parser.getText() : null;
-} catch (IOException _) { return null; }
-}
+    static @Nullable String findScalarText(byte[] body, String name) {
+        String text = new String(body, StandardCharsets.UTF_8);
+        Matcher field = Pattern.compile("\"" + name + "\"\\s*:").matcher(text);
+        if (!field.find()) {
+            return null;
+        }
+        try (JsonParser parser = Json.getMapper().createParser("[" + text.substring(field.end()))) {
+            parser.nextToken();
+            JsonToken value = parser.nextToken();
+            return value == JsonToken.VALUE_STRING || value.isNumeric() ? parser.getText() : null;
+        } catch (IOException _) {
+            return null;
+        }
+    }
 
-/** Treats decimal values as integers and all others as strings. */
+    /** Treats decimal values as integers and all others as strings. */
     static Parameters parseQuery(QueryStringDecoder uri, List<String> names) {
         Map<String, List<String>> query;
         try {

@@ -43,11 +43,15 @@ record PayoutHandler(
             false);
 
     private static final ApiError ID_REFUSED = new ApiError(
-409, "payout_id_reused", "an invalid request had this payout_id, which stays refused; nothing was paid. Sign the payout under a new ID", "payout_id", false);
+            409,
+            "payout_id_reused",
+            "an invalid request had this payout_id, which stays refused; nothing was paid. Sign the payout under a new ID",
+            "payout_id",
+            false);
 
-private static final String INVALID_NOTE_TEXT = "invalid";
+    private static final String INVALID_NOTE_TEXT = "invalid";
 
-private record Payout(String id, List<SignedOperation> transfers, long totalAmount, Operation.AddNote note) {
+    private record Payout(String id, List<SignedOperation> transfers, long totalAmount, Operation.AddNote note) {
         Operation.AddNote createRefusalNote() {
             return new Operation.AddNote(note.account(), note.subject(), "refused " + note.text());
         }
@@ -67,31 +71,37 @@ private record Payout(String id, List<SignedOperation> transfers, long totalAmou
 
     private Runnable prepareStep(ApiRequest request, Exchange exchange) {
         PublicKey merchant = request.requireMerchant();
-try {
-Payout payout = parsePayout(merchant, request.parseBody(List.of("payout_id", "transfers")));
+        try {
+            Payout payout = parsePayout(merchant, request.parseBody(List.of("payout_id", "transfers")));
             // The balance is read before the digest, which a concurrent copy of this request stores before it debits.
             return () -> ledger.getAccountDetails(
                     payout.note().account(),
                     AccountHandlers.forwardFailure(exchange, account -> startPayout(exchange, payout, account)));
         } catch (ApiException exception) {
             String payoutId = Parameters.findScalarText(request.body().get(), "payout_id");
-if (payoutId == null) {
-return () -> exchange.sendError(exception.getError().appendMessage("Signed transfers stay valid, so repeat the request with their payout_id"));
-}
-return () -> refuseInvalidPayout(exchange, merchant, payoutId, exception.getError());
+            if (payoutId == null) {
+                return () -> exchange.sendError(exception
+                        .getError()
+                        .appendMessage("Signed transfers stay valid, so repeat the request with their payout_id"));
+            }
+            return () -> refuseInvalidPayout(exchange, merchant, payoutId, exception.getError());
         }
     }
 
     /** Each transfer has its own signature, so anyone could correct the list by omitting rows. No list may use {@code payoutId} again. */
-private void refuseInvalidPayout(Exchange exchange, PublicKey merchant, String payoutId, ApiError error) {
-Hash subject = PayoutTransfers.createSubject(PayoutTransfers.computeNonce(networkId, payoutId));
-notes.storeNote(exchange, new Operation.AddNote(merchant, subject, INVALID_NOTE_TEXT),
-error.appendMessage("The answer to an earlier request with this payout_id still applies"),
-() -> exchange.sendError(error.appendMessage("Nothing was paid, and this payout_id stays refused; sign the corrected payout under a new ID")));
-}
+    private void refuseInvalidPayout(Exchange exchange, PublicKey merchant, String payoutId, ApiError error) {
+        Hash subject = PayoutTransfers.createSubject(PayoutTransfers.computeNonce(networkId, payoutId));
+        notes.storeNote(
+                exchange,
+                new Operation.AddNote(merchant, subject, INVALID_NOTE_TEXT),
+                error.appendMessage("The answer to an earlier request with this payout_id still applies"),
+                () -> exchange.sendError(
+                        error.appendMessage(
+                                "Nothing was paid, and this payout_id stays refused; sign the corrected payout under a new ID")));
+    }
 
-private Payout parsePayout(PublicKey merchant, Parameters body) {
-String payoutId = body.getText("payout_id");
+    private Payout parsePayout(PublicKey merchant, Parameters body) {
+        String payoutId = body.getText("payout_id");
         long nonce = PayoutTransfers.computeNonce(networkId, payoutId);
         Map<PublicKey, SignedOperation> transfers = new LinkedHashMap<>();
         long totalAmount = 0;
@@ -127,7 +137,8 @@ String payoutId = body.getText("payout_id");
         Operation.AddNote note = payout.note();
         Consumer<List<String>> onDigest = stored -> {
             ApiError idError = MerchantIds.findError("payout_id", payout.id());
-            if (idError != null && (stored.getFirst().isEmpty() || stored.getFirst().equals(INVALID_NOTE_TEXT))) {
+            if (idError != null
+                    && (stored.getFirst().isEmpty() || stored.getFirst().equals(INVALID_NOTE_TEXT))) {
                 refuseInvalidPayout(exchange, note.account(), payout.id(), idError);
             } else if (stored.getFirst().isEmpty()) {
                 decidePayout(exchange, payout, account);

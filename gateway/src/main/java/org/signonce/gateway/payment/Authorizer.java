@@ -17,12 +17,19 @@ public final class Authorizer {
         this.tokens = tokens;
     }
 
+    public boolean canAuthenticate() {
+        return !tokens.isAwaitingRevocations();
+    }
+
     public boolean isAuthentic(GatewayCredential credential) {
         return tokens.verify(credential);
     }
 
     /** Allows the terminal that the spend's payment ID names, and that terminal's merchant. */
     public Validation checkPayee(GatewayCredential credential, Spend spend) {
+        if (!canAuthenticate()) {
+            return Validation.ofRefusal(RefusalCode.UNAVAILABLE);
+        }
         if (!isAuthentic(credential)) {
             return Validation.ofRefusal(RefusalCode.UNAUTHENTICATED);
         }

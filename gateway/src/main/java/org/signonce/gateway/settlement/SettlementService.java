@@ -108,7 +108,9 @@ public final class SettlementService {
      */
     public void findPayment(
             GatewayCredential credential, PaymentQuery query, Consumer<CallResult<PaymentHistory>> callback) {
-        if (!authorizer.isAuthentic(credential)) {
+        if (!authorizer.canAuthenticate()) {
+            callback.accept(new CallResult.Failure<>(ErrorCode.UNAVAILABLE, RefusalCode.UNAVAILABLE.getDescription()));
+        } else if (!authorizer.isAuthentic(credential)) {
             callback.accept(
                     new CallResult.Failure<>(ErrorCode.UNAUTHENTICATED, RefusalCode.UNAUTHENTICATED.getDescription()));
         } else if (!openRequests.tryAcquire(credential.merchant(), MAX_OPEN_REQUESTS)) {

@@ -103,7 +103,8 @@ public final class FinalRefusals {
 
     private boolean isRefusedPayout(PayoutKey payout, List<SignedOperation> transfers) {
         String text = notes.findText(payout.account(), PayoutTransfers.createSubject(payout.nonce()));
-        return !text.isEmpty() && !text.equals(PayoutTransfers.computeDigest(parameters.networkId(), transfers))
+        return !text.isEmpty()
+                && !text.equals(PayoutTransfers.computeDigest(parameters.networkId(), transfers))
                 && DataNotLoaded.mapEach(transfers, signed -> isDecided(signed.id()))
                         .contains(false);
     }

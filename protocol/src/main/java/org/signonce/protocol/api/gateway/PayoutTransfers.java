@@ -20,8 +20,6 @@ public final class PayoutTransfers {
     /** The first word of a subject. Gateways use 1 and 2 for taps and refunds. */
     private static final int SUBJECT_TAG = 3;
 
-    
-
     private PayoutTransfers() {}
 
     /** Returns the nonce of every transfer of the payout. */
@@ -35,8 +33,6 @@ public final class PayoutTransfers {
     public static Hash createSubject(long nonce) {
         return new Hash(SUBJECT_TAG, nonce, 0, 0);
     }
-
-    
 
     /** Returns the text of the note that lets exactly these {@code transfers} run. */
     public static String computeDigest(NetworkId networkId, Collection<SignedOperation> transfers) {

@@ -27,6 +27,7 @@ public final class TokenAuthority {
     private final Mac mac;
     private final ByteWriter message = new ByteWriter();
     private Map<CredentialScope, Long> revocationCounts = Map.of();
+    private boolean isAwaitingRevocations;
 
     /** {@code secret} is shared by all gateways of the acquirer. */
     public TokenAuthority(byte[] secret) {
@@ -48,6 +49,15 @@ public final class TokenAuthority {
     /** {@code revocations} is the acquirer's whole list, with one element for each revocation. */
     public void setRevocations(List<CredentialScope> revocations) {
         revocationCounts = revocations.stream().collect(Collectors.groupingBy(scope -> scope, Collectors.counting()));
+    }
+
+    /** Returns whether the list may be outdated, so that {@link #verify} must decide no request. */
+    public boolean isAwaitingRevocations() {
+        return isAwaitingRevocations;
+    }
+
+    public void setAwaitingRevocations(boolean isAwaiting) {
+        isAwaitingRevocations = isAwaiting;
     }
 
     public GatewayCredential issueTerminalCredential(PublicKey merchant, long terminalId) {
