@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.signonce.protocol.Certificate;
@@ -49,6 +50,7 @@ final class OverlapDetector {
     private final VoteIndex index;
     private final Consumer<Evidence> evidenceListener;
     private final ConflictListener conflictListener;
+    private final BiConsumer<ReportSource, VoteLog.Entry> indexListener;
     private final Counter reportedSpends;
     private final Counter verifiedSpends;
 
@@ -68,13 +70,15 @@ final class OverlapDetector {
             OperatorTable operators,
             VoteIndex index,
             Consumer<Evidence> evidenceListener,
-            ConflictListener conflictListener) {
+            ConflictListener conflictListener,
+            BiConsumer<ReportSource, VoteLog.Entry> indexListener) {
         this.environment = environment;
         this.networkId = networkId;
         this.operators = operators;
         this.index = index;
         this.evidenceListener = evidenceListener;
         this.conflictListener = conflictListener;
+        this.indexListener = indexListener;
         this.reportedSpends =
                 environment.getMetrics().getCounter("signonce_watchtower_spends_total", "Spends in vote reports.");
         this.verifiedSpends = environment
@@ -84,13 +88,11 @@ final class OverlapDetector {
 
     /** Throws {@link DecodeException}, and changes nothing, if the report is malformed. */
     void addTrusted(ReportSource source, VoteReport report) {
-        ScannedBundle scanned = new ByteReader(networkId, report.encodedBundle()).readFully(reader -> {
-            List<SignedSpend> spends = CertificateBundle.readSpends(reader);
-            return new ScannedBundle(spends, VoterScanner.scanVoters(reader, spends.size(), operators::getMask));
-        });
+        ScannedBundle scanned = scanBundle(report.encodedBundle());
         VoteIndex.Bundle bundle = new VoteIndex.Bundle(report.encodedBundle(), false, source);
 
         BitSet suspects = new BitSet();
+        BitSet indexed = new BitSet();
         for (int spendIndex = 0; spendIndex < scanned.spends().size(); spendIndex++) {
             Spend spend = scanned.spends().get(spendIndex).spend();
             long voterMask = scanned.voterMasks()[spendIndex];
@@ -101,8 +103,10 @@ final class OverlapDetector {
                 suspects.set(spendIndex);
             } else {
                 index.add(bundle, spendIndex, spend, voterMask);
+                indexed.set(spendIndex);
             }
         }
+        logBundle(bundle, indexed);
         reportedSpends.add(scanned.spends().size());
         if (!suspects.isEmpty()) {
             verifiedSpends.add(suspects.cardinality());
@@ -150,22 +154,73 @@ final class OverlapDetector {
                 });
     }
 
+    /** Indexes what an earlier process has logged. That process has compared it with the earlier entries. */
+    void restoreEntry(ReportSource source, VoteLog.Entry logged) {
+        if (logged.tick() != index.getTick()) {
+            index.setTick(logged.tick());
+        }
+        var bundle = new VoteIndex.Bundle(logged.encoded(), logged.isVerified(), source, logged.isStatement());
+        // The share may be smaller than that of the earlier process.
+        if (!source.hasCapacity()) {
+            return;
+        }
+        if (logged.isStatement()) {
+            Statement statement = Statement.CODEC.decode(networkId, logged.encoded());
+            long operatorMask = operators.getMask(statement.operator());
+            logged.indexes().stream().forEach(entryIndex -> {
+                Statement.Entry entry = statement.entries().get(entryIndex);
+                index.addRange(bundle, entryIndex, getRange(statement, entry), entry.spendId(), operatorMask);
+            });
+        } else {
+            ScannedBundle scanned = scanBundle(logged.encoded());
+            logged.indexes().stream()
+                    .forEach(spendIndex -> index.add(
+                            bundle,
+                            spendIndex,
+                            scanned.spends().get(spendIndex).spend(),
+                            scanned.voterMasks()[spendIndex]));
+        }
+    }
+
+    private void logBundle(VoteIndex.Bundle bundle, BitSet indexed) {
+        if (!indexed.isEmpty()) {
+            indexListener.accept(
+                    bundle.source(),
+                    new VoteLog.Entry(
+                            index.getTick(), bundle.verified(), bundle.isStatement(), indexed, bundle.encoded()));
+        }
+    }
+
+    private ScannedBundle scanBundle(byte[] encodedBundle) {
+        return new ByteReader(networkId, encodedBundle).readFully(reader -> {
+            List<SignedSpend> spends = CertificateBundle.readSpends(reader);
+            return new ScannedBundle(spends, VoterScanner.scanVoters(reader, spends.size(), operators::getMask));
+        });
+    }
+
+    private static Input getRange(Statement statement, Statement.Entry entry) {
+        return new Input(statement.range().lockId(), entry.start(), entry.end() - entry.start());
+    }
+
     /** Adds the entries that the index lacks, and returns the votes that they may deny. */
     private List<VoteIndex.Match> indexStatement(ReportSource source, Statement statement) {
         var bundle = new VoteIndex.Bundle(statement.encode(), /* verified= */ true, source, /* isStatement= */ true);
         long operatorMask = operators.getMask(statement.operator());
         List<VoteIndex.Match> votes = new ArrayList<>();
+        BitSet indexed = new BitSet();
         for (int entryIndex = 0; entryIndex < statement.entries().size(); entryIndex++) {
             Statement.Entry entry = statement.entries().get(entryIndex);
-            Input range = new Input(statement.range().lockId(), entry.start(), entry.end() - entry.start());
+            Input range = getRange(statement, entry);
             List<VoteIndex.Match> matches = new ArrayList<>();
             index.collectMatches(range, entry.spendId(), operatorMask, matches);
             if (matches.stream().noneMatch(match -> isSameEntry(match, statement.operator(), entry))) {
                 index.addRange(bundle, entryIndex, range, entry.spendId(), operatorMask);
+                indexed.set(entryIndex);
                 matches.removeIf(match -> match.sameSpend() || match.bundle().isStatement());
                 votes.addAll(matches);
             }
         }
+        logBundle(bundle, indexed);
         return votes;
     }
 
@@ -233,12 +288,14 @@ final class OverlapDetector {
             ReportSource source, boolean conflictRefused, List<Certificate> certificates, Runnable onFinished) {
         VoteIndex.Bundle bundle = new VoteIndex.Bundle(new CertificateBundle(certificates).encode(), true, source);
         List<Comparison> comparisons = new ArrayList<>();
+        BitSet indexed = new BitSet();
         for (int spendIndex = 0; spendIndex < certificates.size(); spendIndex++) {
             Certificate certificate = certificates.get(spendIndex);
             long voterMask = operators.getMask(certificate.votes());
             List<VoteIndex.Match> matches = index.findMatches(certificate.spend(), voterMask);
             if (!isSurplusRepeat(matches, voterMask)) {
                 index.add(bundle, spendIndex, certificate.spend(), voterMask);
+                indexed.set(spendIndex);
             }
             matches.removeIf(VoteIndex.Match::sameSpend);
             if (!matches.isEmpty()) {
@@ -248,6 +305,7 @@ final class OverlapDetector {
                 conflictListener.onConflict(source, certificate);
             }
         }
+        logBundle(bundle, indexed);
         environment.offload(() -> extractEvidence(comparisons), evidence -> {
             evidence.forEach(evidenceListener);
             onFinished.run();

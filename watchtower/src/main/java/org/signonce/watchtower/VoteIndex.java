@@ -140,7 +140,25 @@ final class VoteIndex {
 
     /** Closes the generations that are full or old, and drops those that may leave, oldest first. */
     void advanceTick() {
-        currentTick++;
+        setTick(currentTick + 1);
+    }
+
+    long getTick() {
+        return currentTick;
+    }
+
+    /** Returns a tick before which no entry of {@code source} was added. */
+    long getOldestTick(ReportSource source) {
+        return generations.stream()
+                .filter(generation -> generation.source.equals(source))
+                .mapToLong(generation -> generation.firstTick)
+                .min()
+                .orElse(currentTick);
+    }
+
+    /** Like {@link #advanceTick}. Each source is restored from its own first tick on, so {@code tick} may be in the past. */
+    void setTick(long tick) {
+        currentTick = tick;
         for (Iterator<Generation> iterator = generations.iterator(); iterator.hasNext(); ) {
             Generation generation = iterator.next();
             ReportSource source = generation.source;

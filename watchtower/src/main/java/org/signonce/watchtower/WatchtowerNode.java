@@ -1,11 +1,13 @@
 package org.signonce.watchtower;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.protocol.Committee;
@@ -45,6 +47,7 @@ public final class WatchtowerNode implements Node {
     /** Any owner can cause statements, so they take no space from votes. */
     private final ReportSource statementSource;
 
+    private final Map<ReportSource, VoteLog> voteLogs = new LinkedHashMap<>();
     private final VoteIndex index;
     private final LedgerLink ledger;
     private final LedgerRelay relay;
@@ -84,11 +87,16 @@ public final class WatchtowerNode implements Node {
         this.relay = new LedgerRelay(environment, directory);
         this.committees = new CommitteeStore(environment.getStorage());
         this.ledger = new LedgerLink(environment, directory, this::addCommittees, this::addEvidence);
-        this.detector =
-                new OverlapDetector(environment, networkId, operators, index, this::addEvidence, ledger::queryConflict);
+        this.detector = new OverlapDetector(
+                environment,
+                networkId,
+                operators,
+                index,
+                this::addEvidence,
+                ledger::queryConflict,
+                (source, entry) -> Objects.requireNonNull(voteLogs.get(source)).appendEntry(entry));
         this.publicReports = new PublicReportQueue(environment, networkId, detector, publicSource);
-        this.scrubber =
-                new StorageScrubber(environment, (_, position) -> getFeed().repairLog(position));
+        this.scrubber = new StorageScrubber(environment, this::repairLog);
     }
 
     /** Creates the evidence log. A replacement needs nothing else: it reads earlier evidence from the ledger. */
@@ -103,6 +111,7 @@ public final class WatchtowerNode implements Node {
         // The previous process may have stopped between publishing a conviction and submitting it.
         openedFeed.listConvictions().forEach(this::convictOperator);
         operators.addCommittees(committees.loadCommittees(networkId));
+        restoreIndex();
         ledger.start();
         scrubber.start();
         scheduleTick();
@@ -146,7 +155,36 @@ public final class WatchtowerNode implements Node {
 
     @Override
     public void stop(Runnable onStopped) {
-        getFeed().awaitDurable(onStopped);
+        Runnable onDurable = onStopped;
+        for (VoteLog log : voteLogs.values()) {
+            Runnable next = onDurable;
+            onDurable = () -> log.awaitDurable(next);
+        }
+        getFeed().awaitDurable(onDurable);
+    }
+
+    private void restoreIndex() {
+        Map<String, ReportSource> sourcesByLogName = new LinkedHashMap<>();
+        sourcesByLogName.put("public-votes", publicSource);
+        sourcesByLogName.put("statements", statementSource);
+        // An organization's name need not be a valid log name.
+        trustedSources.forEach((name, source) ->
+                sourcesByLogName.put("votes-" + UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)), source));
+        long lastTick = 0;
+        for (Map.Entry<String, ReportSource> named : sourcesByLogName.entrySet()) {
+            var log = new VoteLog(environment, named.getKey());
+            voteLogs.put(named.getValue(), log);
+            lastTick = Math.max(
+                    lastTick, log.replayEntries(networkId, entry -> detector.restoreEntry(named.getValue(), entry)));
+        }
+        index.setTick(lastTick);
+    }
+
+    private void repairLog(String name, long position) {
+        voteLogs.values().stream()
+                .filter(log -> log.getName().equals(name))
+                .findFirst()
+                .ifPresentOrElse(VoteLog::discardRecords, () -> getFeed().repairLog(position));
     }
 
     private void handleReport(Caller caller, VoteReport report, Responder<Empty> responder) {
@@ -241,6 +279,7 @@ public final class WatchtowerNode implements Node {
     private void scheduleTick() {
         environment.schedule(Duration.ofMillis(getTickMillis()), () -> {
             index.advanceTick();
+            voteLogs.forEach((source, log) -> log.deleteBeforeTick(index.getOldestTick(source)));
             scheduleTick();
         });
     }

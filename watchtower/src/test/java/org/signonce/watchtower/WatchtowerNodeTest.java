@@ -1,7 +1,6 @@
 package org.signonce.watchtower;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
@@ -388,19 +388,80 @@ class WatchtowerNodeTest {
     }
 
     @Test
-    void restartForgetsNoVoteForASpendThatNeverSettled() {
+    void restartForgetsNoVoteOrStatement() {
         reportFrom(gateway, certify(0, 100, 0));
-        for (int index = 0; index < WATCHTOWERS.size(); index++) {
-            getMachine(index).kill();
-            startWatchtower(getMachine(index), false);
+        reportFrom(stranger, certify(0, 100, 1));
+        reportStatements(gateway, signStatement(2, Statement.RELEASED));
+        for (int count = 0; count < 2 * WATCHTOWERS.size(); count++) {
+            getMachine(count % WATCHTOWERS.size()).losePower();
+            startWatchtower(getMachine(count % WATCHTOWERS.size()), false);
         }
 
-        reportFrom(gateway, certify(0, 50, 0));
+        reportFrom(gateway, certify(0, 150, 0, 1, 2, 3));
         simulation.runFor(Duration.ofSeconds(5));
 
-        expectFailure(
-                "a watchtower keeps votes only in memory",
+        assertThat(listConvicted()).containsExactlyInAnyOrderElementsOf(listOperators(0, 3));
+    }
+
+    @Test
+    void busySourceForgetsNoUnsettledVote() {
+        reportFrom(gateway, certify(0, 1, 0));
+        for (int offset = 1; offset < 500; offset++) {
+            reportFrom(gateway, certify(offset, 1, 0, 1, 2, 3, 4));
+        }
+        simulation.runFor(Duration.ofMillis(2 * CONFIG.retentionMillis()));
+
+        reportFrom(gateway, certify(0, 1, 0));
+
+        ExpectedFailure.expectFailure(
+                "a watchtower forgets a vote once its source has used half of its share",
                 () -> assertThat(listConvicted()).isEqualTo(listOperators(0, 1)));
+    }
+
+    @Test
+    void restartRestoresNoExpiredVote() {
+        reportFrom(gateway, certify(0, 100, 0));
+        simulation.runFor(Duration.ofMillis(CONFIG.maxRetentionMillis() + CONFIG.retentionMillis()));
+        reportFrom(stranger, certify(100, 100, 0));
+
+        getMachine(0).losePower();
+
+        assertThat(startWatchtower(getMachine(0), false).getStatus()).containsEntry("indexed_ranges", 1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,0", "0.2,0", "0.999,0", "0,90", "0.2,90", "0.999,90"})
+    void damagedVoteLogStopsNothing(double relativeOffset, int scrubSeconds) {
+        reportFrom(stranger, certify(500, 10, 1));
+        reportFrom(stranger, certify(510, 10, 1));
+        SimulatedDisk disk = getMachine(0).getDisk();
+        String fileName = "public-votes.0000000000000000.log";
+        disk.corruptByte(fileName, (int) (relativeOffset * disk.getFileSize(fileName)));
+        simulation.runFor(Duration.ofSeconds(scrubSeconds));
+        assertThat(firstNode.getStatus()).containsEntry("damaged_files", List.of());
+        getMachine(0).kill();
+        long restoredCount =
+                (Long) startWatchtower(getMachine(0), false).getStatus().getOrDefault("indexed_ranges", -1L);
+
+        reportFrom(stranger, certify(0, 100, 0));
+
+        getMachine(0).losePower();
+        assertThat(startWatchtower(getMachine(0), false).getStatus())
+                .containsEntry("indexed_ranges", restoredCount + 1);
+    }
+
+    @Test
+    void votesLeaveTheLastDiskSpaceToEvidence() {
+        getMachine(0).kill();
+        getMachine(0).getDisk().setReportedCapacityBytes(1 << 20);
+        startWatchtower(getMachine(0), false);
+
+        reportFrom(gateway, certify(0, 100, 0), certify(0, 50, 0));
+
+        getMachine(0).losePower();
+        assertThat(startWatchtower(getMachine(0), false).getStatus())
+                .containsEntry("indexed_ranges", 0L)
+                .containsEntry("evidence_count", 1);
     }
 
     @Test
