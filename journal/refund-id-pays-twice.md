@@ -8,4 +8,6 @@ A decimal text now is its number. Stored HTTP refunds have the hash, so under ru
 A gateway sends the number only to a partition with those rules. Having the gateway look for the other nonce first was rejected: two concurrent
 requests would both pay, and so would a retry at a gateway that is not upgraded.
 
-It costs one more index entry for each refund, and one ledger query for a numeric ID over HTTP. `refundIdPaysOnceThroughTheSdkAndHttp` shows it.
+A later tester (a model) found that TypeScript's IDs from 2^63 on still paid twice, because only the signed text was an alias. The unsigned text is one too (`FinalRefusalTest`).
+
+It costs one or two more index entries for each refund, and one ledger query for a numeric ID over HTTP. `refundIdPaysOnceThroughTheSdkAndHttp` shows it.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.gateway.PayoutTransfers;
@@ -140,10 +142,24 @@ class FinalRefusalTest {
         Decision aliased = ledger.submit(SignedOperation.sign(
                 networkId,
                 new Operation.Refund(payment.spend(), 20),
-                RefundIds.computeAlias(networkId, NONCE),
+                RefundIds.hashText(networkId, Long.toString(NONCE)),
                 merchant));
 
         assertThat(aliased.outcome()).isEqualTo(Outcome.REFUND_ID_REUSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-8,true", "-8,false", "18446744073709551608,true", "18446744073709551608,false"})
+    void signedAndUnsignedTextOfARefundIdAreItsNumber(String text, boolean isNumberFirst) {
+        SignedSpend payment = ledger.createSpend(ledger.fundLock(100), 0, 100, merchant);
+        ledger.submit(ledger.certify(payment));
+        List<Long> nonces = List.of(-8L, RefundIds.hashText(networkId, text));
+
+        for (long nonce : isNumberFirst ? nonces : nonces.reversed()) {
+            ledger.submit(SignedOperation.sign(networkId, new Operation.Refund(payment.spend(), 10), nonce, merchant));
+        }
+
+        assertThat(ledger.getSpendStatus(payment.spend()).refundedAmount()).isEqualTo(10);
     }
 
     private SignedOperation signTransfer(long amount) {

@@ -3,6 +3,7 @@ package org.signonce.ledger.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.Payee;
@@ -211,7 +212,10 @@ final class Reversals {
 
     /** Returns the nonces under which a refund with {@code nonce} is looked up and stored. */
     List<Long> listRefundNonces(long nonce) {
-        return batch.isVersion4() ? List.of(nonce, RefundIds.computeAlias(networkId, nonce)) : List.of(nonce);
+        return batch.isVersion4()
+                ? Stream.concat(Stream.of(nonce), RefundIds.listAliases(networkId, nonce).stream())
+                        .toList()
+                : List.of(nonce);
     }
 
     /** Returns the keys of the refusal of {@code refund}. Like the refund itself, it does not depend on the signer. */

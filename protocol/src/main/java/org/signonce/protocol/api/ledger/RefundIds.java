@@ -1,6 +1,8 @@
 package org.signonce.protocol.api.ledger;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.NetworkId;
@@ -21,8 +23,12 @@ public final class RefundIds {
         return networkId.hash(DOMAIN, refundId.getBytes(StandardCharsets.UTF_8)).word0();
     }
 
-    public static long computeAlias(NetworkId networkId, long nonce) {
-        return hashText(networkId, Long.toString(nonce));
+    /** A negative {@code nonce} has two texts, because Java reads it as signed and TypeScript as unsigned. */
+    public static List<Long> listAliases(NetworkId networkId, long nonce) {
+        return Stream.of(Long.toString(nonce), Long.toUnsignedString(nonce))
+                .distinct()
+                .map(text -> hashText(networkId, text))
+                .toList();
     }
 
     /** Returns the number whose decimal form is exactly {@code refundId}, or null: "007" and "+7" are texts. */
