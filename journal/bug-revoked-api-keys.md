@@ -6,6 +6,7 @@
 |---|---|---|
 | After `keys restore`, the next `revoke-key` made an earlier revoked key valid | The file replaced the gateway's list | A gateway only adds to its list, stores it, and merges its peers' lists |
 | `revoke-key` succeeded for a key that is no merchant's | No check | It asks the ledger, and refuses only on a definite answer, so that an outage blocks no revocation |
+| One flipped bit in a gateway's stored list revoked another key at all gateways | The file had no checksum | A damaged list counts as missing (`StoredRevocationsTest`) |
 | A revoked key kept its evidence streams, which used up the merchant's limit | The key was checked once | It is checked every second |
 
 A token depends on the number of its holder's revocations. With an outdated list the command would therefore revoke an old key again and leave the current one, so it first merges

@@ -3,14 +3,12 @@ package org.signonce.cluster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.runtime.config.Json;
@@ -51,10 +49,6 @@ public record TokenFiles(Path secretFile) {
 
     public List<CredentialScope> readRevocations() {
         return Json.read(getRevocationFile(), Content.class).revocations();
-    }
-
-    public Optional<List<CredentialScope>> findRevocations() {
-        return Files.exists(getRevocationFile()) ? Optional.of(readRevocations()) : Optional.empty();
     }
 
     public void writeRevocations(List<CredentialScope> revocations) {

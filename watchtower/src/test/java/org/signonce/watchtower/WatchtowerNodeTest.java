@@ -393,7 +393,7 @@ class WatchtowerNodeTest {
         reportFrom(stranger, certify(0, 100, 1));
         reportStatements(gateway, signStatement(2, Statement.RELEASED));
         for (int count = 0; count < 2 * WATCHTOWERS.size(); count++) {
-            getMachine(count % WATCHTOWERS.size()).losePower();
+            getMachine(count % WATCHTOWERS.size()).kill();
             startWatchtower(getMachine(count % WATCHTOWERS.size()), false);
         }
 

@@ -86,14 +86,14 @@ public final class MerchantCommand {
                     : TokenFiles.ofAcquirer(network.loadLocalCluster("--token-secret"));
         }
 
-        /** Returns the gateways' lists in the cluster directory, or none if {@code --token-secret} is given. */
-        List<TokenFiles> listGatewayFiles(BiFunction<Deployment, NodeSpec, Path> getDirectory) throws IOException {
+        /** Returns the gateways' directories in the cluster directory, or none if {@code --token-secret} is given. */
+        List<Path> listGatewayDirectories(BiFunction<Deployment, NodeSpec, Path> getDirectory) throws IOException {
             if (secretFile != null) {
                 return List.of();
             }
             Deployment deployment = network.loadLocalCluster("--token-secret");
             return deployment.listNodes(Role.GATEWAY).stream()
-                    .map(node -> TokenFiles.ofDirectory(getDirectory.apply(deployment, node)))
+                    .map(node -> getDirectory.apply(deployment, node))
                     .toList();
         }
     }

@@ -12,6 +12,7 @@ import org.signonce.cli.common.Output;
 import org.signonce.cli.common.RetryRecord;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.OrganizationDirectory;
+import org.signonce.cluster.StoredRevocations;
 import org.signonce.cluster.TokenFiles;
 import org.signonce.cluster.admin.AcquirerQueries;
 import org.signonce.protocol.api.gateway.CredentialScope;
@@ -55,7 +56,11 @@ final class RevokeKeyCommand implements Callable<Integer> {
         }
         int nextCount = Collections.frequency(files.readRevocations(), scope) + 1;
         int count = retry.storeIfAbsent("target_count", Integer.class, nextCount);
-        files.addRevocations(Collections.nCopies(count, scope), options.listGatewayFiles(Deployment::getNodeDirectory));
+        files.addRevocations(
+                Collections.nCopies(count, scope),
+                options.listGatewayDirectories(Deployment::getNodeDirectory).stream()
+                        .map(TokenFiles::ofDirectory)
+                        .toList());
         String text =
                 "Revoked. Copy %s to each gateway that runs on another machine.".formatted(files.getRevocationFile());
         output.printResult(
@@ -86,8 +91,9 @@ final class RevokeKeyCommand implements Callable<Integer> {
             admin.fetchRevocations().ifPresent(lists::add);
         }
         if (lists.isEmpty()) {
-            options.listGatewayFiles(Deployment::getDataDirectory)
-                    .forEach(stored -> stored.findRevocations().ifPresent(lists::add));
+            options.listGatewayDirectories(Deployment::getDataDirectory)
+                    .forEach(directory ->
+                            new StoredRevocations(directory).findList().ifPresent(lists::add));
         }
         if (lists.isEmpty()) {
             throw new CommandException(

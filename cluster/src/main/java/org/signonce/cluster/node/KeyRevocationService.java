@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.signonce.cluster.FileReloader;
+import org.signonce.cluster.StoredRevocations;
 import org.signonce.cluster.TokenFiles;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.TokenAuthority;
@@ -57,7 +58,7 @@ public final class KeyRevocationService {
     private final Environment environment;
     private final NetworkId networkId;
     private final TokenAuthority authority;
-    private final TokenFiles storedFiles;
+    private final StoredRevocations store;
     private final IoQueue fileQueue;
     private List<CredentialScope> revocations = List.of();
     private Hash digest = Hash.ZERO;
@@ -69,7 +70,7 @@ public final class KeyRevocationService {
         this.environment = environment;
         this.networkId = networkId;
         this.authority = authority;
-        storedFiles = TokenFiles.ofDirectory(dataDirectory);
+        store = new StoredRevocations(dataDirectory);
         fileQueue = environment.getStorage().createIoQueue();
     }
 
@@ -92,7 +93,7 @@ public final class KeyRevocationService {
     /** Only this first read of {@code files} throws for an invalid list. */
     void start(TokenFiles files, List<Endpoint> peers) {
         List<CredentialScope> configured = files.readRevocations();
-        Optional<List<CredentialScope>> stored = readStoredList();
+        Optional<List<CredentialScope>> stored = store.findList();
         storedCount = stored.map(List::size).orElse(-1);
         authority.setAwaitingRevocations(stored.isEmpty() && !peers.isEmpty());
         adoptRevocations(TokenFiles.mergeRevocations(stored.orElse(List.of()), configured));
@@ -163,20 +164,9 @@ public final class KeyRevocationService {
         }
     }
 
-    private Optional<List<CredentialScope>> readStoredList() {
-        try {
-            return storedFiles.findRevocations();
-        } catch (ConfigException exception) {
-            LOG.warn(
-                    "Replacing the stored key revocations by those of the file and the peers: {}",
-                    exception.getMessage());
-            return Optional.empty();
-        }
-    }
-
     private boolean tryStoreList(List<CredentialScope> list) {
         try {
-            storedFiles.writeRevocations(list);
+            store.writeList(list);
             return true;
         } catch (ConfigException exception) {
             LOG.warn("Cannot store the key revocations: {}", exception.getMessage());
