@@ -133,6 +133,22 @@ class GroupStateTest {
     }
 
     @Test
+    void twoGatewaysRestartWithoutTheThirdWhileAWatchtowerIsDown() {
+        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
+        fixture.simulation.getNetwork().isolate(List.of(fixture.watchtowers.getLast().endpoint));
+        fixture.startGateway(0);
+        fixture.startGateway(1);
+        fixture.runBatches(5);
+
+        PaymentOutcome outcome = fixture.submitPayment(payer.signPayment());
+
+        assertThat(fixture.gateways[0].isReady()).isEqualTo(outcome.isAccepted());
+        expectFailure(
+                "two gateways that restart without the third need every watchtower",
+                () -> assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED));
+    }
+
+    @Test
     void laterCommitteeIsKnownOnANewDisk() {
         Committee committee = new Committee(1, fixture.keys.committee.operators(), 4);
         fixture.submitOperation(new Operation.RegisterCommittee(committee), fixture.keys.issuerKey);

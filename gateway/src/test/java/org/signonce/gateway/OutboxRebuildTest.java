@@ -2,6 +2,7 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +80,11 @@ class OutboxRebuildTest {
         fixture.runBatches(3);
 
         assertThat(fixture.gateways[0].findUnreadyReason()).asString().contains("outboxes");
-        assertThat(fixture.submitPayment(payer.signPayment()).refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
+        PaymentOutcome outcome = fixture.submitPayment(payer.signPayment());
+        expectFailure(
+                "a new disk takes no payments while a peer is down",
+                () -> assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED));
+        assertThat(outcome.refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
         fixture.startGateway(1);
         fixture.awaitReady();
         assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);

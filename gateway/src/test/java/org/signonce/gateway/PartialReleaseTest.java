@@ -2,7 +2,9 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.ledger.LockOrder;
@@ -68,21 +71,40 @@ class PartialReleaseTest {
 
     @Test
     void contestedCoinsReturnAfterALongOutageOfOperators() {
-        Payment payment = payer.signPayment();
-        Payment rival = payer.signConflict(payment);
-        fixture.guarantors.getFirst().tryRecord(rival.spend());
+        reverseContestedTapsWithLittleSpace(1);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+
+    @Test
+    void manyContestedCoinsOfOneOwnerReturnAfterALongOutageOfOperators() {
+        reverseContestedTapsWithLittleSpace(12);
+
+        long balance = fixture.getBalance(payer.key);
+        assertThat(balance).isGreaterThanOrEqualTo(8 * PRICE);
+        expectFailure(
+                "a gateway that is short of space leaves an owner's further contested reversals to its wallet",
+                () -> assertThat(balance).isEqualTo(12 * PRICE));
+    }
+
+    private void reverseContestedTapsWithLittleSpace(int tapCount) {
         fixture.setBehavior(ScriptedGuarantor.Behavior.UNAVAILABLE, 2, 3, 4);
         fixture.reconfigureGateways(Map.of("max_outbox_bytes", 100));
-        assertThat(fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment))
-                        .isReversed())
-                .isTrue();
+        List<NamedReversal> reversals = new ArrayList<>();
+        while (reversals.size() < tapCount) {
+            Payment payment = payer.signPayment();
+            fixture.guarantors.getFirst().tryRecord(payer.signConflict(payment).spend());
+            reversals.add(NamedReversal.ofCheckedSpend(new ReversalRequest(fixture.terminal, payment), false));
+        }
+        fixture.client.reverseTaps(
+                fixture.getGateway(0),
+                reversals,
+                GatewayFixture.LONG_TIMEOUT,
+                (_, outcome) -> assertThat(outcome.isReversed()).isTrue());
         fixture.runBatches(20);
 
         fixture.setBehavior(ScriptedGuarantor.Behavior.HONEST, 2, 3, 4);
         fixture.runBatches(20);
-
-        long balance = fixture.getBalance(payer.key);
-        assertThat(balance).isEqualTo(PRICE);
     }
 
     private void assertReturnsPrice(Payment payment) {

@@ -1,6 +1,7 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -75,7 +76,22 @@ class RefusalFinalityTest {
     }
 
     @Test
-    void spendThatIsRecoveredUnconfirmedIsNotChargedBesideAnotherOfItsPaymentId() {
+    void spendThatIsRecoveredWhileAPeerIsDownIsNotChargedBesideAnotherOfItsPaymentId() {
+        acceptBesideAPendingSpend();
+        fixture.runBatches(0);
+        fixture.gatewayMachines.get(2).kill();
+
+        fixture.restartGateway(0, false);
+        fixture.simulation.getNetwork().heal();
+        fixture.runBatches(6);
+
+        long balance = fixture.getBalance(fixture.merchant);
+        expectFailure(
+                "a pending spend that is recovered without both peers is charged until it is reversed",
+                () -> assertThat(balance).isLessThan(2 * GatewayFixture.PRICE));
+    }
+
+    private void acceptBesideAPendingSpend() {
         Payment payment = payer.signPayment();
         IntStream.of(1, 2)
                 .forEach(peer ->
@@ -83,6 +99,11 @@ class RefusalFinalityTest {
         assertThat(fixture.submitPayment(payment).isAccepted()).isFalse();
         assertThat(fixture.submitPayment(1, fixture.createRequest(payer.signAgain(payment))))
                 .isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void spendThatIsRecoveredUnconfirmedIsNotChargedBesideAnotherOfItsPaymentId() {
+        acceptBesideAPendingSpend();
 
         fixture.restartGateway(0, false);
         fixture.simulation.getNetwork().heal();
