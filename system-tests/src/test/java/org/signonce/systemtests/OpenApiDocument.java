@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks requests and responses against {@code docs/openapi.yaml}. */
@@ -34,6 +35,14 @@ final class OpenApiDocument {
 
     List<String> listOperationIds() {
         return root.get("paths").findValuesAsText("operationId");
+    }
+
+    List<String> listPaths(String method) {
+        return root.get("paths")
+                .propertyStream()
+                .filter(path -> path.getValue().has(method))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     List<String> listErrorCodes() {

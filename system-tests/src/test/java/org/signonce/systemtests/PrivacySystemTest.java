@@ -28,6 +28,7 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
@@ -100,6 +101,56 @@ class PrivacySystemTest {
         } finally {
             setMode("private");
         }
+    }
+
+    /** HTTP knows no operators, so one is an outsider there. */
+    @Test
+    void noHttpRouteShowsOrChangesAPaymentForAnOutsiderOrAnotherMerchant() throws Exception {
+        var merchant = new HttpMerchant(CLUSTER);
+        var competitor = new HttpMerchant(CLUSTER);
+        Payment payment = merchant.signPayment(CLUSTER.createFundedWallet(1_000), 280);
+        String paymentPath = merchant.acceptPayment(payment);
+        CLUSTER.issueFunds(merchant.key.getPublicKey(), 20);
+        CLUSTER.getLedger().awaitConfirmed(payment.spend(), TIMEOUT);
+        Object submission = HttpApiClient.createSubmission(payment);
+        Object reversal = HttpApiClient.createReversal(payment, payment.spend().paymentId());
+        Map<String, Object> bodiesByPath = Map.of(
+                "/v1/payments", submission,
+                "/v1/payment-batches", Map.of("payments", List.of(submission)),
+                "/v1/reversals", reversal,
+                "/v1/reversal-batches", Map.of("reversals", List.of(reversal)),
+                "/v1/payments/{id}/refunds", Map.of("refund_id", "a", "amount", 1),
+                "/v1/order-references",
+                        Map.of("payment_id", payment.spend().paymentId().toString(), "order_reference", "foreign"),
+                "/v1/payouts", BackOfficeTest.signPayout(CLUSTER, merchant.key, "a", competitor.key.getPublicKey(), 5));
+        var document = new OpenApiDocument();
+        assertThat(bodiesByPath).containsOnlyKeys(document.listPaths("post"));
+        String forgedKey = new GatewayCredential(
+                        merchant.key.getPublicKey(), GatewayCredential.ALL_TERMINALS, competitor.credential.token())
+                .toApiKey();
+
+        for (String method : List.of("get", "post")) {
+            for (String template : document.listPaths(method)) {
+                String path = template.replace("/v1/payments/{id}", paymentPath);
+                Object body = method.equals("post") ? bodiesByPath.get(template) : null;
+                merchant.api
+                        .sendRequest(0, forgedKey, path, body)
+                        .requireError(401, "unauthenticated", "Authorization");
+                // Evidence is public, and its stream has no end.
+                if (!path.equals("/v1/evidence")) {
+                    assertThat(competitor.call(path, body).text())
+                            .as(template)
+                            .doesNotContain(
+                                    payment.id().toString(),
+                                    merchant.key.getPublicKey().toString());
+                }
+            }
+        }
+
+        assertThat(HttpMerchant.summarizePayment(merchant.get(paymentPath))).containsExactly("confirmed", 280, 0, 0);
+        assertThat(merchant.get(paymentPath).toString()).doesNotContain("foreign");
+        assertThat(merchant.get("/v1/settlement").get("balance").asLong()).isEqualTo(300);
+        assertThat(competitor.get("/v1/settlement").get("balance").asLong()).isZero();
     }
 
     /** Only the guarantors know the first payment, so the restored wallet must have read their records. */
