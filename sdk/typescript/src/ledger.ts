@@ -47,6 +47,7 @@ import { CallError, type Endpoint, getOnlyElement, type Method, type Transport }
 import { evidenceCodec } from "./votes.js";
 
 const ATTEMPT_TIMEOUT_MILLIS = 10_000;
+const DEBT_QUERY_TIMEOUT_MILLIS = 1_000;
 const STATUS_POLL_MILLIS = 5_000;
 export const MAX_KNOWN_LOCKS = 4096;
 export const MAX_NEW_LOCKS = 64;
@@ -240,6 +241,7 @@ const METHODS = {
     response: struct({ locks: list(lockStatusCodec), nextLockId: optional(hashCodec) }),
   },
   getSpendStatuses: { id: 318, request: list(spendCodec), response: list(struct(spendStatusFields)) },
+  getOwedAmount: { id: 356, request: keyCodec, response: varint },
   getAccountDetails: {
     id: 327,
     request: keyCodec,
@@ -424,6 +426,17 @@ export class Ledger {
   getAccountDetails(accountKey: string) {
     const account = normalizePublicKey(accountKey);
     return this.#call(this.#network.getAccountPartition(account), METHODS.getAccountDetails, account);
+  }
+
+  /** Returns what merchants owe `ownerKey` for late reversals, in the partitions that answer one short attempt. */
+  async getOwedAmount(ownerKey: string): Promise<bigint> {
+    const owner = normalizePublicKey(ownerKey);
+    const results = await Promise.allSettled(
+      this.#network
+        .listPartitions()
+        .map((partition) => this.#transport.call(partition, METHODS.getOwedAmount, owner, DEBT_QUERY_TIMEOUT_MILLIS)),
+    );
+    return results.reduce((sum, result) => sum + (result.status === "fulfilled" ? result.value : 0n), 0n);
   }
 
   /** Returns `undefined` if the lock does not exist yet. */

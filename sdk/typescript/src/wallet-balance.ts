@@ -25,7 +25,7 @@ export type Balance = {
   account: bigint;
   /** Payments to the account that their terminals may still reverse. */
   reserved: bigint;
-  /** What merchants owe on reversed payments that the wallet still tracks. It is not part of the funds. */
+  /** What merchants owe on reversed payments. It is not part of the funds. */
   owed: bigint;
   /** Why overdue coins of `unsettled` have not returned. */
   waitingRanges: WaitingRange[];

@@ -72,7 +72,7 @@ export class Refresh {
    */
   async run(): Promise<Reading> {
     const { state, ledger } = this;
-    const timeMillis = await ledger.getTimeMillis();
+    const [timeMillis, totalOwed] = await Promise.all([ledger.getTimeMillis(), ledger.getOwedAmount(this.owner)]);
     await state.write([
       ...expireRequests(state, timeMillis),
       ...this.#correctPastTimes(timeMillis),
@@ -98,6 +98,8 @@ export class Refresh {
       return { key, spend: getSpend(record), details: spendDetails, amount, owed: getOwedAmount(spendDetails) };
     });
 
+    // The total includes untracked payments, but lacks the reversals of the open batch.
+    const trackedOwed = spends.reduce((sum, { owed }) => sum + owed, 0n);
     const mayHaveRefund =
       returnedAmount > 0n || account.balance - account.reservedAmount !== state.getSummary().available;
     const changes = [
@@ -121,7 +123,7 @@ export class Refresh {
         available: account.balance - account.reservedAmount,
         reserved: account.reservedAmount,
         incoming: sumAmounts(spends) + returnedAmount + sumAmounts([...state.releases.entries.values()]),
-        owed: spends.reduce((sum, { owed }) => sum + owed, 0n),
+        owed: getMaximum(totalOwed, trackedOwed),
       }),
     ];
     await state.write(changes);

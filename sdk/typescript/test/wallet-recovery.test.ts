@@ -218,6 +218,16 @@ test("a merchant's debt is owed until it is paid", async (context) => {
   assert.equal((await synchronizeRepeatedly(wallet, 10_000n)).owed, 0n);
 });
 
+test("a debt on a payment that the wallet does not track is owed", async (context) => {
+  const GET_OWED_AMOUNT = 356;
+  const { wallet, transport } = await createFixture(context);
+  const amounts = [280n];
+  transport.handlers[GET_OWED_AMOUNT] = () => amounts.pop() ?? 0n;
+
+  assert.equal((await wallet.synchronize()).owed, 280n);
+  assert.equal((await wallet.synchronize()).owed, 0n);
+});
+
 test("a refund under rules version 1 is not owed, because it may be paid", async (context) => {
   const { wallet, transport } = await createFixture(context);
   transport.submit(await wallet.pay(createInvoice(280n)));

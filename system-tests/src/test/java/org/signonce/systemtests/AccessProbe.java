@@ -77,6 +77,7 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.access.QuerySigner;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
@@ -102,12 +103,12 @@ final class AccessProbe implements AutoCloseable {
     private final Map<String, String> answersByCall = new TreeMap<>();
     private final Set<Method<?, ?>> calledMethods = new HashSet<>();
 
-    AccessProbe(NetworkDirectory network, GatewayCredential credential, Payment received) {
+    AccessProbe(NetworkDirectory network, GatewayCredential credential, Payment received, EnvironmentBuilder builder) {
         this.network = network;
         this.networkId = network.parameters().networkId();
         this.credential = credential;
         this.received = received;
-        environment = ProductionEnvironment.builder("merchant", network).build();
+        environment = builder.build();
         signer = new QuerySigner(environment, networkId);
         signer.setReaderKey(() -> ownKey);
     }
@@ -234,6 +235,7 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_ACCOUNT, account);
         callMethod(LedgerMethods.GET_ACCOUNT_DETAILS, account);
         callMethod(LedgerMethods.GET_CLAIM_TOTALS, account);
+        callMethod(LedgerMethods.GET_OWED_AMOUNT, account);
         callMethod(
                 LedgerMethods.READ_PAYMENT_FEED,
                 new PaymentFeedQuery(account, null, PaymentEvent.Position.createStartOfBatch(1), 10));
@@ -326,7 +328,9 @@ final class AccessProbe implements AutoCloseable {
                     .toString();
             answersByCall.put(
                     callName,
-                    CLOCK_METHODS.contains(method) ? "" : answer.replaceAll("(?i)(height|signature|percent)=\\w+", ""));
+                    CLOCK_METHODS.contains(method)
+                            ? ""
+                            : answer.replaceAll("(?i)(height|signature|percent|endKeyHash)=\\w+", ""));
             return Stream.of("UNAVAILABLE", "OVERLOADED", "IN_PROGRESS").noneMatch(answer::contains);
         });
     }

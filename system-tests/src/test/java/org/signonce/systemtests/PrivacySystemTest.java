@@ -8,8 +8,10 @@ import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -24,7 +26,9 @@ import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
+import org.signonce.protocol.Committee;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
@@ -32,14 +36,23 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.PageRequest;
+import org.signonce.protocol.api.ledger.SpendFeedCursor;
+import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.api.ledger.SpendFeedPosition;
+import org.signonce.protocol.api.ledger.SpendFeedQuery;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.tls.CertificateAuthority;
+import org.signonce.runtime.tls.TlsIdentity;
 
 /** What each party can read from a new network of real processes. */
 class PrivacySystemTest {
@@ -48,7 +61,7 @@ class PrivacySystemTest {
             new ClusterExtension(ClusterExtension.createSmallTopology().build());
 
     @Test
-    void noAnswerToAMerchantDependsOnWhatItsShopperDoesElsewhere() throws Exception {
+    void noAnswerToAnotherPartyDependsOnWhatAShopperDoesElsewhere() throws Exception {
         var merchant = new HttpMerchant(CLUSTER);
         var competitor = new HttpMerchant(CLUSTER);
         Wallet wallet = CLUSTER.createFundedWallet(10_000);
@@ -56,8 +69,17 @@ class PrivacySystemTest {
         merchant.acceptPayment(received);
         CLUSTER.getLedger().awaitConfirmed(received.spend(), TIMEOUT);
         Payment next = competitor.signPayment(wallet, 1_234);
-        var probe = CLUSTER.closeAfterTest(new AccessProbe(CLUSTER.getNetwork(), merchant.credential, received));
-        Map<String, String> answersBefore = probe.callEveryMethod(next.spend());
+        var probe = CLUSTER.closeAfterTest(
+                new AccessProbe(CLUSTER.getNetwork(), merchant.credential, received, createClient()));
+        // Each of them has obtained the payment, but no API key.
+        var invalidKey =
+                new GatewayCredential(generateKey().getPublicKey(), GatewayCredential.ALL_TERMINALS, Hash.ZERO);
+        List<AccessProbe> probes = new ArrayList<>(List.of(probe));
+        for (EnvironmentBuilder client :
+                List.of(createClient(), registerOperator("other", true), registerOperator("former", false))) {
+            probes.add(CLUSTER.closeAfterTest(new AccessProbe(CLUSTER.getNetwork(), invalidKey, received, client)));
+        }
+        List<Map<String, String>> answersBefore = runProbes(probes, next.spend());
 
         String nextPath = competitor.acceptPayment(next);
         CLUSTER.issueFunds(wallet.getPublicKey(), 7_777);
@@ -65,7 +87,9 @@ class PrivacySystemTest {
         wallet.awaitPendingFunds(TIMEOUT);
         CLUSTER.getLedger().awaitConfirmed(next.spend(), TIMEOUT);
 
-        assertThat(probe.callEveryMethod(next.spend())).containsExactlyInAnyOrderEntriesOf(answersBefore);
+        assertThat(runProbes(probes, next.spend()))
+                .zipSatisfy(
+                        answersBefore, (after, before) -> assertThat(after).containsExactlyInAnyOrderEntriesOf(before));
         assertThat(Stream.of(
                         "export_batch",
                         "get_lock_ids",
@@ -76,9 +100,10 @@ class PrivacySystemTest {
                         "read_payment_feed",
                         "get_notes",
                         "set_access_policy"))
-                .allSatisfy(name -> assertThat(joinAnswers(answersBefore, "ledger." + name))
-                        .contains("FORBIDDEN")
-                        .doesNotContain("Success"));
+                .allSatisfy(name -> assertThat(answersBefore)
+                        .allSatisfy(answers -> assertThat(joinAnswers(answers, "ledger." + name))
+                                .contains("FORBIDDEN")
+                                .doesNotContain("Success")));
         assertThat(merchant.call(nextPath, null).status()).isBetween(400, 499);
         assertThat(merchant.get("/v1/payments").get("payments")).hasSize(1);
         assertThat(merchant.get("/v1/settlement").get("balance").asLong()).isEqualTo(280);
@@ -279,10 +304,70 @@ class PrivacySystemTest {
         assertThatThrownBy(() -> anonymous.getAccount(account)).hasMessageContaining("requires the key");
     }
 
+    private static List<Map<String, String>> runProbes(List<AccessProbe> probes, Spend guess) throws Exception {
+        List<Map<String, String>> answers = new ArrayList<>();
+        try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (var run : probes.stream()
+                    .map(probe -> executor.submit(() -> probe.callEveryMethod(guess)))
+                    .toList()) {
+                answers.add(run.get());
+            }
+        }
+        return answers;
+    }
+
+    private static EnvironmentBuilder createClient() {
+        return ProductionEnvironment.builder("client", CLUSTER.getNetwork());
+    }
+
+    /** Returns a client with the certificate of a new operator. A former operator, too, is registered and in no active committee. */
+    private static EnvironmentBuilder registerOperator(String name, boolean hasCommittee) throws Exception {
+        CertificateAuthority authority = CertificateAuthority.generate(name);
+        PublicKey key = generateKey().getPublicKey();
+        SigningKey issuerKey = CLUSTER.getDeployment().readIssuerKey();
+        // It runs no node, so it names a port of this cluster.
+        String address = CLUSTER.getNetwork().listLedgerNodes().getFirst().toAddress();
+        CLUSTER.getLedger()
+                .apply(
+                        new Operation.RegisterOperator(
+                                new OperatorRecord(key, name, authority.getCertificatePem(), List.of(address))),
+                        issuerKey);
+        if (hasCommittee) {
+            long minBond = CLUSTER.getLedger().getPolicy().minBond();
+            CLUSTER.issueFunds(issuerKey.getPublicKey(), minBond);
+            applyAndConfirm(new Operation.PostBond(key, minBond));
+            List<PublicKey> members =
+                    CLUSTER.getNetwork().committees().getFirst().operators();
+            CLUSTER.getLedger()
+                    .apply(
+                            new Operation.RegisterCommittee(
+                                    new Committee(1, List.of(members.get(1), members.get(2), key), 3)),
+                            issuerKey);
+            // No wallet chooses a retired committee, and it stays active for two lock lifetimes.
+            applyAndConfirm(new Operation.RetireCommittee(1));
+        }
+        TlsIdentity identity = authority.issue("node");
+        var ownFeed = new SpendFeedQuery(key, KeyRange.ALL, SpendFeedCursor.of(SpendFeedPosition.START));
+        waitUntil(
+                "the ledger recognizes " + name,
+                () -> callLedgerAs(identity, SpendFeedMethods.READ_SPEND_FEED, ownFeed)
+                        instanceof CallResult.Success<?>);
+        return createClient().setIdentity(identity);
+    }
+
+    private static void applyAndConfirm(Operation operation) {
+        Ledger ledger = CLUSTER.getLedger();
+        ledger.awaitConfirmed(
+                ledger.apply(operation, CLUSTER.getDeployment().readIssuerKey()).height(), TIMEOUT);
+    }
+
     private static <Q, R> CallResult<R> callLedgerAs(String organization, Method<Q, R> method, Q request) {
-        try (ProductionEnvironment environment = ProductionEnvironment.builder(organization, CLUSTER.getNetwork())
-                .setIdentity(CLUSTER.getDeployment().readAdminIdentity(organization))
-                .build()) {
+        return callLedgerAs(CLUSTER.getDeployment().readAdminIdentity(organization), method, request);
+    }
+
+    private static <Q, R> CallResult<R> callLedgerAs(TlsIdentity identity, Method<Q, R> method, Q request) {
+        try (ProductionEnvironment environment =
+                createClient().setIdentity(identity).build()) {
             return environment.await(callback -> environment
                     .getNetwork()
                     .call(CLUSTER.getNetwork().listLedgerNodes().getFirst(), method, request, TIMEOUT, callback));

@@ -12,7 +12,7 @@ import org.signonce.protocol.crypto.Hash;
  * @param awaitingReclaim locked and not spendable; it returns to the account at the lock's fallback time
  * @param account the ledger account's available balance, from which locks are funded
  * @param reserved payments to the account that their terminals may still reverse
- * @param owed what merchants owe on reversed payments that the wallet still tracks; it is not part of the funds
+ * @param owed what merchants owe on reversed payments; it is not part of the funds
  * @param waitingRanges why overdue coins of {@code unsettled} have not returned
  * @param waits what the coins of {@code pending}, {@code unsettled} and {@code awaitingReclaim} wait for
  */

@@ -42,7 +42,8 @@ final class LedgerAnswers {
             List<LockStatus> locks,
             List<ProvenLock> proofs,
             List<OpenSpend> spends,
-            List<SpendDetails> details) {
+            List<SpendDetails> details,
+            long owedAmount) {
         // The wallet's own new locks come first, because their offsets are known.
         for (int index = 0; index < spends.size(); index++) {
             Lock lock = getOwnNewLock(spends.get(index), details.get(index));
@@ -68,6 +69,8 @@ final class LedgerAnswers {
                 finished.add(spends.get(index).spend);
             }
         }
+        // The ledger's total includes untracked payments, but lacks the reversals of the open batch.
+        state.owedAmount = Math.max(state.owedAmount, owedAmount);
         store.saveCheckpoint();
         return store.history.commitRecords().thenRun(() -> {
             finished.forEach(state::removeSpend);

@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
@@ -34,6 +36,7 @@ final class LedgerReader {
     private final LedgerAnswers answers;
     private final CommitteePoller poller;
     private final RegistrySnapshot registrySnapshot;
+    private final long[] owedAmountsByPartition;
     private long sealedHeight;
 
     LedgerReader(WalletContext context, CommitteePoller poller, FundsWatcher watcher, LedgerAnswers answers) {
@@ -45,6 +48,7 @@ final class LedgerReader {
         this.poller = poller;
         this.watcher = watcher;
         this.answers = answers;
+        this.owedAmountsByPartition = new long[ledger.getRouting().getPartitionCount()];
         this.registrySnapshot = new RegistrySnapshot(environment.getStorage(), poller.getAnnouncements());
         registrySnapshot
                 .restoreRegistry(state.networkId)
@@ -56,7 +60,21 @@ final class LedgerReader {
         int partition = selectPartition();
         CompletableFuture<Void> time = Futures.<PartitionStatus>call(callback -> ledger.getStatus(partition, callback))
                 .thenAccept(this::applyTime);
-        return CompletableFuture.allOf(time, readRegistry(partition)).thenCompose(_ -> readFunds(1));
+        return CompletableFuture.allOf(time, readRegistry(partition), readDebts())
+                .thenCompose(_ -> readFunds(1));
+    }
+
+    /** A partition that does not answer keeps its last amount, because a debt is not part of the funds. */
+    private CompletableFuture<?> readDebts() {
+        return Futures.collect(IntStream.range(0, owedAmountsByPartition.length)
+                .mapToObj(partition -> Futures.<CallResult<Long>>capture(
+                                callback -> ledger.getOwedAmount(partition, state.owner, callback))
+                        .thenAccept(result -> {
+                            if (result instanceof CallResult.Success<Long>(Long amount)) {
+                                owedAmountsByPartition[partition] = amount;
+                            }
+                        }))
+                .toList());
     }
 
     /**
@@ -83,7 +101,13 @@ final class LedgerReader {
                                 }
                                 watcher.applyFunds(funds.join());
                                 return answers.applyAnswers(
-                                        account.join(), sealedHeight, locks, proofs.join(), spends, details.join());
+                                        account.join(),
+                                        sealedHeight,
+                                        locks,
+                                        proofs.join(),
+                                        spends,
+                                        details.join(),
+                                        LongStream.of(owedAmountsByPartition).sum());
                             });
                 });
     }

@@ -110,6 +110,9 @@ public final class QueryService {
         environment.getNetwork().register(LedgerMethods.GET_TIME, (_, nonce, responder) -> sendTime(nonce, responder));
         serve(LedgerMethods.GET_ACCOUNT, account -> queryAccount(account, PartitionView::getAccount));
         serve(LedgerMethods.GET_ACCOUNT_DETAILS, account -> queryAccount(account, PartitionView::getAccountDetails));
+        serve(
+                LedgerMethods.GET_OWED_AMOUNT,
+                owner -> new CallResult.Success<>(partition.getView().getOwedAmount(owner)));
         serve(LedgerMethods.GET_BOND, operator -> queryBond(operator, PartitionView::getBond));
         serve(LedgerMethods.GET_BOND_DETAILS, operator -> queryBond(operator, PartitionView::getBondDetails));
         serve(

@@ -1,8 +1,10 @@
 package org.signonce.ledger.state;
 
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.signonce.ledger.store.LongTable;
 import org.signonce.ledger.store.RowIndex;
 import org.signonce.ledger.store.SnapshotParts;
@@ -28,6 +30,7 @@ final class Accounts {
     private final Rules rules;
     private final Reserves reserves;
     private final Map<PublicKey, ArrayDeque<Credit.RefundRequest>> debtsByPayer = new LinkedHashMap<>();
+    private final Map<PublicKey, BigInteger> owedAmountsByOwner = new TreeMap<>();
     private int rowCount;
     private long balanceTotal;
 
@@ -51,6 +54,13 @@ final class Accounts {
         return debtsByPayer.getOrDefault(account, new ArrayDeque<>()).stream()
                 .mapToLong(Credit.RefundRequest::amount)
                 .reduce(0, Accounts::addSaturated);
+    }
+
+    long getOwedAmount(PublicKey owner) {
+        return owedAmountsByOwner
+                .getOrDefault(owner, BigInteger.ZERO)
+                .min(BigInteger.valueOf(Long.MAX_VALUE))
+                .longValueExact();
     }
 
     long getDebtTotal() {
@@ -129,6 +139,7 @@ final class Accounts {
 
     void addDebt(Credit.RefundRequest request) {
         debtsByPayer.computeIfAbsent(request.payer(), _ -> new ArrayDeque<>()).add(request);
+        addToOwedAmount(request.owner(), request.amount());
         payDebts(request.payer());
     }
 
@@ -162,6 +173,7 @@ final class Accounts {
             Credit.RefundRequest debt = debts.removeFirst();
             long amount = Math.min(debt.amount(), getAvailableAmount(payer));
             payRefund(debt, amount);
+            addToOwedAmount(debt.owner(), -amount);
             // Only a debt that has been announced, or that version 2 created, is known as one to its spend's partition.
             if (rules.isVersion2(batch.getHeight() - 1)) {
                 batch.broadcast(new Credit.DebtNotice(debt.spendId(), -amount));
@@ -173,6 +185,11 @@ final class Accounts {
         if (debts.isEmpty()) {
             debtsByPayer.remove(payer);
         }
+    }
+
+    private void addToOwedAmount(PublicKey owner, long delta) {
+        owedAmountsByOwner.merge(owner, BigInteger.valueOf(delta), BigInteger::add);
+        owedAmountsByOwner.remove(owner, BigInteger.ZERO);
     }
 
     private void payRefund(Credit.RefundRequest request, long amount) {

@@ -133,6 +133,10 @@ public final class PartitionView {
                         .toList());
     }
 
+    public long getOwedAmount(PublicKey owner) {
+        return data.accounts().getOwedAmount(owner);
+    }
+
     public long getRefundDebtTotal() {
         return data.accounts().getDebtTotal();
     }

@@ -113,6 +113,7 @@ public final class AccessTable {
                             AccessTable::filterLock),
                     restrictToHolder(LedgerMethods.GET_OWNER_LOCKS, OwnerLocksRequest::owner),
                     restrictToHolder(LedgerMethods.WATCH_FUNDS, FundsQuery::owner),
+                    restrictToHolder(LedgerMethods.GET_OWED_AMOUNT, owner -> owner),
                     new AccessRule<>(
                             LedgerMethods.PROVE_LOCKS,
                             Kind.PRIVATE,

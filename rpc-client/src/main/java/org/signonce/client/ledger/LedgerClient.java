@@ -67,6 +67,7 @@ import org.signonce.runtime.rpc.CallResult;
 public final class LedgerClient {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Duration DEBT_QUERY_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration TIME_QUERY_TIMEOUT = Duration.ofSeconds(2);
 
     /** A funding operation weighs one item more for each of this many locks, which keeps submissions near 1 MB. */
@@ -384,6 +385,11 @@ public final class LedgerClient {
                         _ -> payee,
                         result -> callback.accept(
                                 result.map(totals -> totals.stream().reduce(ClaimTotals.ZERO, ClaimTotals::add))));
+    }
+
+    /** Makes one short attempt, because a wallet may need {@code partition} for nothing else. */
+    public void getOwedAmount(int partition, PublicKey owner, Consumer<CallResult<Long>> callback) {
+        caller.callOnce(partition, LedgerMethods.GET_OWED_AMOUNT, owner, DEBT_QUERY_TIMEOUT, callback);
     }
 
     public MerchantQueries getMerchantQueries() {

@@ -46,6 +46,12 @@ final class PrimaryCaller {
         poll(partition, method, request, Duration.ZERO, callback);
     }
 
+    <Q, R> void callOnce(
+            int partition, Method<Q, R> method, Q request, Duration timeout, Consumer<CallResult<R>> callback) {
+        signer.sendQuery(
+                routing.getPrimary(partition), EncodedRequest.of(method, request), List.of(), timeout, callback);
+    }
+
     /** Like {@link #call}, for a request that the ledger may hold for {@code waitDuration}. */
     <Q, R> void poll(
             int partition, Method<Q, R> method, Q request, Duration waitDuration, Consumer<CallResult<R>> callback) {

@@ -46,7 +46,7 @@ class WalletDelayedReturnTest {
     }
 
     @Test
-    void reversalAfterTheWindowOfAForgottenPaymentIsNeitherPaidNorShown() {
+    void reversalAfterTheWindowOfAForgottenPaymentIsShownAsOwedUntilItIsPaid() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         Spend spend = device.payAccepted(300).spend();
@@ -58,9 +58,14 @@ class WalletDelayedReturnTest {
 
         Balance balance = device.synchronizeRepeatedly(4, 700);
 
-        expectFailure(
-                "a wallet does not show a debt on a payment that it no longer tracks",
-                () -> assertThat(balance.owed()).isEqualTo(300));
+        assertThat(balance.owed()).isEqualTo(300);
+        assertThat(shop.restoreWallet(device.key, Shop.MANUAL)
+                        .synchronizeRepeatedly(4, 700)
+                        .owed())
+                .isEqualTo(300);
+
+        shop.ledger.issueFunds(shop.credential.merchant(), 300);
+        device.awaitBalance(paid -> paid.owed() == 0 && paid.account() == 300, Duration.ofSeconds(5));
     }
 
     @Test

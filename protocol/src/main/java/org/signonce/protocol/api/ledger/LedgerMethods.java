@@ -188,6 +188,10 @@ public final class LedgerMethods {
     public static final Method<NoteQuery, List<String>> GET_NOTES =
             define(352, "get_notes", Codec.of(NoteQuery::readFrom), NoteQuery.ANSWER_CODEC);
 
+    /** Takes an owner, and returns what the accounts of this partition owe it for late reversals. */
+    public static final Method<PublicKey, Long> GET_OWED_AMOUNT = define(
+            356, "get_owed_amount", PublicKey.CODEC, new Codec<>(ByteWriter::writeVarint, ByteReader::readVarint));
+
     /** Takes a payee. Every partition holds the claims of its own spends. */
     public static final Method<PublicKey, ClaimTotals> GET_CLAIM_TOTALS =
             define(330, "get_claim_totals", PublicKey.CODEC, Codec.of(ClaimTotals::readFrom));
