@@ -13,5 +13,9 @@ appends. Ledger time then stops, so no reclaim overtakes a certificate that wait
 
 **Test.** `FullDiskTest`.
 
-**Still open.** Operations carry no fee, so keys without money grow the log and the primary's heap. 100,000 of them that register an acquirer's reversal key also fill its gateways' list, so that a later merchant's
-first tap needs the ledger. A new merchant has no money either, so the ledger cannot tell them apart: a fix needs a fee, or the acquirer's consent to a registration. `FullDiskTest.keysWithoutMoneyOccupyNoMemory` is expected to fail.
+**Free registrations.** An independent tester (a model) registered an acquirer's reversal key for 100,000 keys without money. They filled its gateways' list, so a later merchant's first tap
+needed the ledger, and enough of them would exhaust each primary's heap. Gateways now keep a salted fingerprint of each further account in memory (`MerchantRegistryTest`), and the ledger registers
+only `max_merchant_accounts` (`FullDiskTest`). That check precedes the log, so it is no rule of the replay.
+
+**Still open.** Such keys can use up that limit, and the disk down to its first level. A new merchant has no money either, so the ledger cannot tell them apart: a fix needs a fee, or the acquirer's
+consent to a registration. `FullDiskTest.keysWithoutMoneyOccupyNoMemory` is expected to fail.

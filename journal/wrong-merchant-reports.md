@@ -12,3 +12,7 @@ An independent tester (a model) compared reports and events with the requests th
 | A refund of 0.2.0 had an invented ID | Its hash has no note, like an SDK's number | Before rules version 3, a nonce beyond 2^48 is omitted, even if an SDK chose it | None; checked on a cluster of 0.2.0 |
 
 A failed tap whose coins were released still has no `returned` event. A release names coins and no payment, so that needs a new ledger entry.
+An event outside the export was considered and not built: the feed would no longer equal the export, against which auditors check it, and a late certificate of the voided spend would repeat the event.
+
+A refund through a gateway of 0.2.0 on an upgraded ledger still shows its hash. That gateway sends the same bytes as for an SDK's refund with that number, and stores no text, so nothing can tell the two apart.
+Both the text and the number that is shown repeat that refund without paying again.

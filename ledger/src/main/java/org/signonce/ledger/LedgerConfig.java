@@ -24,6 +24,7 @@ import org.signonce.protocol.api.ledger.Operation;
  * @param archiveDirectory an existing directory for old history; a relative path starts at the data directory
  * @param localHistoryBytes how much of the log, and of each derived stream, stays out of the archive
  * @param archiveFileBytes the size of the files of history on a new disk
+ * @param maxMerchantAccounts registrations of further accounts are refused; by default, as many as fit a quarter of the heap
  */
 public record LedgerConfig(
         long claimWindowMillis,
@@ -35,13 +36,21 @@ public record LedgerConfig(
         @Nullable List<Operation.RegisterAcquirer> genesisAcquirers,
         @Nullable String archiveDirectory,
         long localHistoryBytes,
-        long archiveFileBytes) {
+        long archiveFileBytes,
+        long maxMerchantAccounts) {
     public static final long DEFAULT_GENESIS_MIN_BOND = 1_000_000;
 
     /** Keeps the stakes of all genesis operators far below the limit of the money supply. */
     private static final long MAX_GENESIS_MIN_BOND = 1_000_000_000_000L;
 
+    /** The memory of an account whose reversal key no other account has. */
+    private static final int MERCHANT_ACCOUNT_BYTES = 700;
+
     public LedgerConfig {
+        Arguments.requireNonNegative("max_merchant_accounts", maxMerchantAccounts);
+        if (maxMerchantAccounts == 0) {
+            maxMerchantAccounts = Runtime.getRuntime().maxMemory() / 4 / MERCHANT_ACCOUNT_BYTES;
+        }
         genesisAcquirers = genesisAcquirers == null ? List.of() : List.copyOf(genesisAcquirers);
         genesisMinBond = Objects.requireNonNullElse(genesisMinBond, DEFAULT_GENESIS_MIN_BOND);
         Arguments.requireInRange("genesis_min_bond", genesisMinBond, 0, MAX_GENESIS_MIN_BOND);
@@ -64,7 +73,7 @@ public record LedgerConfig(
     /** Selects the default reversal window and minimum bond. */
     public LedgerConfig(
             long claimWindowMillis, long maxBacklogBytes, long snapshotIntervalBytes, int indexBucketCount) {
-        this(claimWindowMillis, maxBacklogBytes, snapshotIntervalBytes, indexBucketCount, 0, null, null, null, 0, 0);
+        this(claimWindowMillis, maxBacklogBytes, snapshotIntervalBytes, indexBucketCount, 0, null, null, null, 0, 0, 0);
     }
 
     public static LedgerConfig createDefault() {

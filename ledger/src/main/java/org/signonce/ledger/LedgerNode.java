@@ -146,7 +146,8 @@ public final class LedgerNode implements Node {
                 config.snapshotIntervalBytes());
         partition = started;
         SubmissionQueue submissions = new SubmissionQueue(config.maxBacklogBytes());
-        SubmissionService submissionService = new SubmissionService(environment, started, submissions, space);
+        SubmissionService submissionService =
+                new SubmissionService(environment, started, submissions, space, config.maxMerchantAccounts());
         submissionService.register();
         QueryService queries = new QueryService(environment, started, submissions);
         queries.register();

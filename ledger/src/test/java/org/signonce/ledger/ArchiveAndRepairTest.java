@@ -269,7 +269,8 @@ class ArchiveAndRepairTest {
                 null,
                 "archive",
                 SimulatedLedger.LOCAL_HISTORY_BYTES,
-                SimulatedLedger.ARCHIVE_FILE_BYTES);
+                SimulatedLedger.ARCHIVE_FILE_BYTES,
+                0);
         primary.kill();
         ledger.start(primary);
 

@@ -125,7 +125,7 @@ class ClaimTest {
     @Test
     void ownClaimCannotDrainTheBondWithinTheAcceptMarginByDefault() {
         ledger.config =
-                new LedgerConfig(0, 1 << 20, 4096, 0, ledger.config.reversalWindowMillis(), 0L, null, null, 0, 0);
+                new LedgerConfig(0, 1 << 20, 4096, 0, ledger.config.reversalWindowMillis(), 0L, null, null, 0, 0, 0);
         ledger.restartAll();
         ledger.postBond(equivocator, 1000);
         settle(lock, 0, 100_000);

@@ -81,6 +81,27 @@ class FullDiskTest {
                 () -> assertThat(acquirer.merchantCount()).isZero());
     }
 
+    @Test
+    void registrationBeyondTheLimitWaitsUntilThatIsRaised() {
+        var registration = new Operation.RegisterReversalKey(merchant.getPublicKey());
+        SignedOperation first = ledger.client.signOperation(registration, ledger.keys.createKey());
+        SignedOperation second = ledger.client.signOperation(registration, ledger.keys.createKey());
+        setMerchantLimit(1);
+        Decision decision = ledger.submit(first);
+
+        assertThat(ledger.<Decision>tryCall(callback -> ledger.client.submitOperation(second, callback)))
+                .asString()
+                .contains("UNAVAILABLE", "max_merchant_accounts=1");
+        assertThat(ledger.submit(first)).isEqualTo(decision);
+        setMerchantLimit(2);
+        assertThat(ledger.submit(second).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    private void setMerchantLimit(int accountCount) {
+        ledger.config = new LedgerConfig(0, 0, 0, 0, 0, null, null, null, 0, 0, accountCount);
+        ledger.restartAll();
+    }
+
     private void setCapacity(SimulatedMachine machine, long byteCount) {
         machine.getDisk().setReportedCapacityBytes(byteCount);
         ledger.simulation.runFor(Duration.ofSeconds(3));

@@ -167,7 +167,8 @@ final class SimulatedLedger {
                 null,
                 "archive",
                 LOCAL_HISTORY_BYTES,
-                ARCHIVE_FILE_BYTES);
+                ARCHIVE_FILE_BYTES,
+                0);
     }
 
     SimulatedMachine getPrimary(int partition) {

@@ -1,5 +1,7 @@
 package org.signonce.gateway.group;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -21,6 +26,7 @@ final class MerchantListPoller {
     private static final long MIN_POLL_INTERVAL_MILLIS = 250;
     private static final long MAX_POLL_INTERVAL_MILLIS = 2_000;
     private static final int ACCOUNTS_PER_MILLISECOND = 4;
+    private static final Domain FINGERPRINT_DOMAIN = new Domain("gateway/listed-account");
 
     private final Environment environment;
     private final LedgerClient ledger;
@@ -29,7 +35,13 @@ final class MerchantListPoller {
     private final int partitionCount;
     private final Duration pollInterval;
     private final Listener listener;
+    private final NetworkId networkId;
     private Set<PublicKey> accounts = Set.of();
+
+    /** The accounts beyond {@link #maxAccountCount}, in a twentieth of the memory that the ledger needs for them. */
+    private LongSet excessFingerprints = LongSet.of();
+
+    private @Nullable Hash salt;
     private long checksum;
     private long reportedHeight = -1;
     private int partition;
@@ -56,11 +68,13 @@ final class MerchantListPoller {
         this.pollInterval = Duration.ofMillis(Math.clamp(
                 directory.parameters().batchIntervalMillis() / 4, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS));
         this.listener = listener;
+        this.networkId = directory.parameters().networkId();
         this.partition = environment.getRandom().nextInt(partitionCount);
     }
 
     boolean isListed(PublicKey account) {
-        return accounts.contains(account);
+        return accounts.contains(account)
+                || (!excessFingerprints.isEmpty() && excessFingerprints.contains(computeFingerprint(account)));
     }
 
     void startPolling() {
@@ -68,24 +82,41 @@ final class MerchantListPoller {
             if (page.checksum() == checksum) {
                 finishPoll(page, page.sealedHeight() != reportedHeight);
             } else {
-                readAccounts(page, null, new LinkedHashSet<>());
+                readAccounts(page, null, new LinkedHashSet<>(), new LongOpenHashSet());
             }
         });
     }
 
     /** If the list changes meanwhile, the checksum of {@code firstPage} makes the next poll read it again. */
     private void readAccounts(
-            ReversalKeyPage firstPage, @Nullable PublicKey previousAccount, Set<PublicKey> collected) {
+            ReversalKeyPage firstPage,
+            @Nullable PublicKey previousAccount,
+            Set<PublicKey> collected,
+            LongSet fingerprints) {
         requestPage(previousAccount, ReversalKeyQuery.MAX_LIMIT, page -> {
-            collected.addAll(page.accounts());
-            if (page.accounts().size() == ReversalKeyQuery.MAX_LIMIT && collected.size() < maxAccountCount) {
-                readAccounts(firstPage, page.accounts().getLast(), collected);
+            for (PublicKey account : page.accounts()) {
+                if (collected.size() < maxAccountCount) {
+                    collected.add(account);
+                } else {
+                    fingerprints.add(computeFingerprint(account));
+                }
+            }
+            if (page.accounts().size() == ReversalKeyQuery.MAX_LIMIT) {
+                readAccounts(firstPage, page.accounts().getLast(), collected, fingerprints);
             } else {
                 accounts = collected;
+                excessFingerprints = fingerprints;
                 checksum = firstPage.checksum();
                 finishPoll(firstPage, true);
             }
         });
+    }
+
+    private long computeFingerprint(PublicKey account) {
+        if (salt == null) {
+            salt = Hash.createRandom(environment.getRandom());
+        }
+        return networkId.hash(FINGERPRINT_DOMAIN, salt, account.point()).word0();
     }
 
     private void finishPoll(ReversalKeyPage page, boolean isReportDue) {

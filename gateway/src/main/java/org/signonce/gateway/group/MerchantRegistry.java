@@ -106,6 +106,10 @@ public final class MerchantRegistry {
     /** Returns whether {@code merchant} is known to be registered, and asks the ledger again if that is due. */
     public boolean isRegistered(PublicKey merchant, long nowMillis) {
         Merchant known = merchantsByKey.get(merchant);
+        if ((known == null || known.changeCount == 0) && listPoller.isListed(merchant)) {
+            known = merchantsByKey.computeIfAbsent(merchant, Merchant::new);
+            raiseChangeCount(known, 1);
+        }
         if (known == null || !known.isRegistered()) {
             return false;
         }

@@ -3,12 +3,15 @@ package org.signonce.gateway.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.ReversalKeyPage;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -49,6 +52,31 @@ class MerchantRegistryTest {
 
         assertThat(current.countRegisteredMerchants()).isEqualTo(1);
         assertThat(outdated.countRegisteredMerchants()).isZero();
+    }
+
+    @Test
+    void merchantAtTheEndOfAnOversizedListNeedsNoLookup() {
+        List<PublicKey> accounts = new ArrayList<>();
+        for (int index = 0; index < 110_000; index++) {
+            accounts.add(new PublicKey(new Hash(index, 1, 0, 0)));
+        }
+        accounts.add(merchant);
+        simulation
+                .addMachine(LEDGER)
+                .boot()
+                .getNetwork()
+                .register(LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, (_, query, responder) -> {
+                    int start = accounts.indexOf(query.previousAccount()) + 1;
+                    responder.respond(new ReversalKeyPage(
+                            accounts.subList(start, Math.min(accounts.size(), start + query.limit())), 1, 1));
+                });
+        MerchantRegistry registry = createRegistry("gateway", currentKey);
+
+        registry.start();
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(registry.isRegistered(merchant, 0)).isTrue();
+        assertThat(registry.isRegistered(keys.createKey().getPublicKey(), 0)).isFalse();
     }
 
     private void refreshAndShare(MerchantRegistry sender, MerchantRegistry receiver) {

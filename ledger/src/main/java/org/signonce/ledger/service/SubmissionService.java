@@ -68,6 +68,7 @@ public final class SubmissionService {
     private final Partition partition;
     private final SubmissionQueue queue;
     private final DiskSpace diskSpace;
+    private final long maxMerchantAccounts;
     private final SubmissionVerifier verifier;
     private final VerificationLane lane = new VerificationLane();
     private final CertificateForwarder forwarder;
@@ -84,7 +85,13 @@ public final class SubmissionService {
     private int openGroupBytes;
     private long lastGroupNanos;
 
-    public SubmissionService(Environment environment, Partition partition, SubmissionQueue queue, DiskSpace diskSpace) {
+    public SubmissionService(
+            Environment environment,
+            Partition partition,
+            SubmissionQueue queue,
+            DiskSpace diskSpace,
+            long maxMerchantAccounts) {
+        this.maxMerchantAccounts = maxMerchantAccounts;
         this.diskSpace = diskSpace;
         this.environment = environment;
         this.partition = partition;
@@ -332,6 +339,13 @@ public final class SubmissionService {
                         isVersion2Scheduled() ? certificates.markFromAcquirer() : certificates,
                         readSet,
                         decisions -> callback.accept(new CallResult.Success<>(decisions)));
+            // A registration is free, and every primary keeps it in memory.
+            case Command.RunOperations run
+            when partition.getView().exceedsMerchantLimit(run.operations(), maxMerchantAccounts) ->
+                callback.accept(new CallResult.Failure<>(
+                        ErrorCode.UNAVAILABLE,
+                        "the ledger registers no more merchants until its operator raises max_merchant_accounts="
+                                + maxMerchantAccounts));
             case Command.RunOperations operations ->
                 operationService.runOperations(operations, submission.isFromAcquirer(), readSet, callback);
             default -> partition.loadAndExecute(command, readSet, callback);

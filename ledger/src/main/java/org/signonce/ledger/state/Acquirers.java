@@ -13,6 +13,7 @@ import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.PublicKey;
@@ -52,6 +53,15 @@ final class Acquirers {
     Acquirer findByAccount(PublicKey account) {
         Binding binding = bindingsByAccount.get(account);
         return binding == null ? null : binding.acquirer();
+    }
+
+    /** Returns whether {@code operations} register a new account, and would leave more than {@code maxCount} registered. */
+    boolean exceedsAccountLimit(List<SignedOperation> operations, long maxCount) {
+        long newCount = operations.stream()
+                .filter(signed -> signed.operation() instanceof Operation.RegisterReversalKey
+                        && !bindingsByAccount.containsKey(signed.signer()))
+                .count();
+        return newCount > 0 && bindingsByAccount.size() + newCount > maxCount;
     }
 
     /** Returns the key that may reverse and refund the payments to {@code account}. */

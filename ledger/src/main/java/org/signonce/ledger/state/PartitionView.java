@@ -23,6 +23,7 @@ import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.PublicKey;
@@ -106,6 +107,10 @@ public final class PartitionView {
 
     public ReversalKeyPage getReversalKeyAccounts(ReversalKeyQuery query) {
         return data.acquirers().listAccounts(query, data.archive().getSealedHeight());
+    }
+
+    public boolean exceedsMerchantLimit(List<SignedOperation> operations, long maxCount) {
+        return data.acquirers().exceedsAccountLimit(operations, maxCount);
     }
 
     public boolean isAcquirerKey(PublicKey key, PublicKey account) {
