@@ -24,8 +24,8 @@ import org.signonce.runtime.rpc.CallResult;
  * Follows one ledger partition for one shard, until the shard is sealed. It polls the spend feed, and reads the batches
  * that the feed no longer holds from their exports at the same time.
  *
- * <p>No vote waits for it, with one exception. A shard that has not polled for seconds was itself out of service, and stays
- * so until it has caught up, the ledger has failed a call, or {@link #MAX_CATCH_UP_MILLIS} have passed.
+ * <p>The shard does not vote while it reads a backlog: at once if it was itself out of service, and otherwise after {@link
+ * #MAX_LAG_MILLIS}. No vote waits for what the ledger fails to serve.
  */
 final class PartitionFollower {
     private static final long POLL_INTERVAL_MILLIS = 500;
@@ -39,7 +39,13 @@ final class PartitionFollower {
     /** Above the timeout of a poll, so that no fault of the ledger looks like an outage of the shard. */
     private static final long MIN_OUTAGE_MILLIS = 4_000;
 
-    private static final long MAX_CATCH_UP_MILLIS = 5_000;
+    private static final long MAX_LAG_MILLIS = 5_000;
+
+    /** A single failed call can be that of a stale connection. */
+    private static final int MIN_LEDGER_OUTAGE_FAILURES = 2;
+
+    /** The partition that proves a lock can be ahead of the one that settles its spends. */
+    private static final long LOCK_HEIGHT_MARGIN = 3;
 
     /** Bounds the delay that one write adds to a vote. */
     private static final int MAX_RECORDS_PER_WRITE = 1024;
@@ -59,8 +65,15 @@ final class PartitionFollower {
 
     private long gapEndHeight;
     private long pollMillis;
-    private long catchUpDeadlineMillis;
     private long completeMillis;
+
+    /** From this time on, a backlog suspends votes. */
+    private long backlogDeadlineMillis;
+
+    private boolean isFirstPollAfterOutage;
+    private boolean hasMorePages;
+    private long pollFailureCount;
+    private long exportFailureCount;
 
     PartitionFollower(SpendFollower.Context context, ShardPrimary primary, int partition) {
         this.context = context;
@@ -73,7 +86,7 @@ final class PartitionFollower {
         FeedProgress progress = context.progress().get(partition, keys);
         cursor = SpendFeedCursor.of(progress.position());
         completeMillis = environment.getMonotonicMillis();
-        catchUpDeadlineMillis = completeMillis;
+        backlogDeadlineMillis = completeMillis + MAX_LAG_MILLIS;
         pollMillis = completeMillis - Math.abs(environment.getWallMillis() - progress.pollTimeMillis());
     }
 
@@ -82,12 +95,24 @@ final class PartitionFollower {
     }
 
     boolean isCatchingUp() {
-        return environment.getMonotonicMillis() < catchUpDeadlineMillis;
+        return isFirstPollAfterOutage || isReadingOverdueBacklog();
     }
 
-    /** Also true between the end of a pause and the poll that notices it. */
-    boolean suspendsVotes() {
-        return isCatchingUp() || environment.getMonotonicMillis() - pollMillis >= MIN_OUTAGE_MILLIS;
+    boolean isBehindOnCommittee(int committeeId) {
+        return isReadingOverdueBacklog() && committeeIds.contains(committeeId);
+    }
+
+    private boolean isReadingOverdueBacklog() {
+        return hasReadableBacklog() && environment.getMonotonicMillis() >= backlogDeadlineMillis;
+    }
+
+    private boolean hasReadableBacklog() {
+        return pollFailureCount == 0 && (hasMorePages || (hasGap() && exportFailureCount < MIN_LEDGER_OUTAGE_FAILURES));
+    }
+
+    /** Returns whether the shard was out of service and has no answer since, also before a poll has noticed the outage. */
+    boolean isAwaitingFirstPage() {
+        return isFirstPollAfterOutage || environment.getMonotonicMillis() - pollMillis >= MIN_OUTAGE_MILLIS;
     }
 
     long getLagMillis() {
@@ -103,7 +128,8 @@ final class PartitionFollower {
         }
         long nowMillis = environment.getMonotonicMillis();
         if (nowMillis - pollMillis >= MIN_OUTAGE_MILLIS) {
-            catchUpDeadlineMillis = nowMillis + MAX_CATCH_UP_MILLIS;
+            isFirstPollAfterOutage = true;
+            backlogDeadlineMillis = nowMillis;
         }
         pollMillis = nowMillis;
         environment
@@ -116,24 +142,34 @@ final class PartitionFollower {
                         result -> {
                             switch (result) {
                                 case CallResult.Success<SpendFeedPage>(SpendFeedPage page) -> handlePage(page);
-                                case CallResult.Failure<SpendFeedPage> _ -> {
-                                    endCatchUp();
-                                    finishPoll(POLL_INTERVAL_MILLIS);
-                                }
+                                case CallResult.Failure<SpendFeedPage> _ -> handlePollFailure();
                             }
                         });
     }
 
+    private void handlePollFailure() {
+        isFirstPollAfterOutage = false;
+        if (++pollFailureCount >= MIN_LEDGER_OUTAGE_FAILURES) {
+            backlogDeadlineMillis = environment.getMonotonicMillis() + MAX_LAG_MILLIS;
+        }
+        finishPoll(POLL_INTERVAL_MILLIS);
+    }
+
     private void handlePage(SpendFeedPage page) {
+        pollFailureCount = 0;
         committeeIds = page.committeeIds();
         if (page.gapEndHeight() > 0 && hasCommittees()) {
             addGap(cursor.committed().height(), page.gapEndHeight());
         }
         addRanges(page.ranges(), () -> {
             cursor = page.cursor();
-            if (!page.hasMore() && !hasGap()) {
+            isFirstPollAfterOutage = false;
+            hasMorePages = page.hasMore();
+            if (!hasReadableBacklog()) {
+                backlogDeadlineMillis = pollMillis + MAX_LAG_MILLIS;
+            }
+            if (!hasMorePages && !hasGap()) {
                 completeMillis = pollMillis;
-                endCatchUp();
             }
             finishPoll(getPollIntervalMillis(page));
         });
@@ -150,15 +186,14 @@ final class PartitionFollower {
         if (hasCommittees()) {
             SpendFeedPosition position =
                     hasGap() ? cursor.committed().min(new SpendFeedPosition(gapHeight, 0)) : cursor.committed();
-            long wallMillis = environment.getWallMillis() - (environment.getMonotonicMillis() - pollMillis);
+            // The next primary takes a poll time of 0 for an outage, and so continues the suspension.
+            long wallMillis = isReadingOverdueBacklog()
+                    ? 0
+                    : environment.getWallMillis() - (environment.getMonotonicMillis() - pollMillis);
             context.progress().merge(new FeedProgress(partition, keys, position, Math.max(0, wallMillis)));
         }
         long delayMillis = pollMillis + intervalMillis - environment.getMonotonicMillis();
         environment.schedule(Duration.ofMillis(Math.max(0, delayMillis)), this::poll);
-    }
-
-    private void endCatchUp() {
-        catchUpDeadlineMillis = environment.getMonotonicMillis();
     }
 
     private boolean hasGap() {
@@ -169,7 +204,9 @@ final class PartitionFollower {
         boolean isReading = hasGap();
         gapEndHeight = Math.max(gapEndHeight, endHeight);
         if (!isReading) {
-            gapHeight = Math.max(firstHeight, exports.getOldestRelevantHeight(endHeight));
+            // A reopened shard refuses all older locks.
+            long reopenHeight = primary.getConfiguration().minLockHeight() - LOCK_HEIGHT_MARGIN;
+            gapHeight = Math.max(Math.max(firstHeight, reopenHeight), exports.getOldestRelevantHeight(endHeight));
             readExport(0);
         }
     }
@@ -185,6 +222,7 @@ final class PartitionFollower {
             return;
         }
         exports.readPage(gapHeight, exportCursor, committeeIds, result -> {
+            exportFailureCount = result instanceof CallResult.Success ? 0 : exportFailureCount + 1;
             switch (result) {
                 case CallResult.Success<ExportReader.Page>(ExportReader.Page page) ->
                     addRanges(

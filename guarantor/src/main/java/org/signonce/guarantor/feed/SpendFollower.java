@@ -79,14 +79,18 @@ public final class SpendFollower {
                                 / 1000.0);
     }
 
-    /** Returns the committees for which {@code primary} must not vote now, because it is catching up after an outage. */
+    /** Returns the committees for which {@code primary} must not vote now, because it is catching up. */
     public IntPredicate getSuspendedCommittees(ShardPrimary primary) {
+        IntPredicate isSuspended = _ -> false;
         for (PartitionFollower follower : followersByPrimary.getOrDefault(primary, List.of())) {
-            if (follower.suspendsVotes()) {
+            if (follower.isAwaitingFirstPage()) {
                 return committeeId -> !unfollowedCommitteeIds.contains(committeeId);
             }
+            if (follower.isCatchingUp()) {
+                isSuspended = isSuspended.or(follower::isBehindOnCommittee);
+            }
         }
-        return _ -> false;
+        return isSuspended;
     }
 
     public boolean isCatchingUp() {

@@ -1,7 +1,6 @@
 package org.signonce.simulator.guarantor;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -193,24 +192,74 @@ class SpendFollowerTest extends OperatorFixture {
 
     @Test
     void refusesSettledCoinsDuringALongCatchUp() {
+        startLongCatchUp();
+
+        assertRefused(RefusalCode.UNAVAILABLE, conflictingPayment);
+
+        finishCatchUp();
+        assertRefused(RefusalCode.CONFLICT, conflictingPayment);
+        assertVoted(payment);
+    }
+
+    @Test
+    void nextPrimaryContinuesALongCatchUp() {
+        startLongCatchUp();
+
+        moveShard("n1", "n2", "n3");
+
+        assertRefused(RefusalCode.UNAVAILABLE, conflictingPayment);
+    }
+
+    @Test
+    void votesOnceTheLedgerFailsDuringALongCatchUp() {
+        startLongCatchUp();
+
+        dropFeedMessages();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertVoted(payment);
+    }
+
+    @Test
+    void refusesSettledCoinsOnceTheLedgerIsReachableAgain() {
+        Cancellable loss = dropFeedMessages();
+        settleBacklog();
+        simulation.runFor(Duration.ofSeconds(10));
+        loss.cancel();
+        simulation.runFor(Duration.ofSeconds(7));
+
+        assertRefused(RefusalCode.UNAVAILABLE, conflictingPayment);
+
+        finishCatchUp();
+        assertVoted(payment);
+    }
+
+    private Cancellable dropFeedMessages() {
+        return simulation.getNetwork().dropMessages(message -> message.hasMethod(SpendFeedMethods.READ_SPEND_FEED));
+    }
+
+    private void settleBacklog() {
         operator.setFeedPageRanges(1);
-        operator.getMachine("n0").pause();
         Collections.nCopies(20_000, payments.createPayment(lock, 1_000, 1)).forEach(operator::settlePayment);
         operator.settlePayment(payment);
+    }
+
+    private void startLongCatchUp() {
+        operator.getMachine("n0").pause();
+        settleBacklog();
         simulation.runFor(Duration.ofSeconds(5));
         operator.getMachine("n0").resume();
         simulation.runFor(Duration.ofSeconds(6));
+    }
 
-        VoteOutcome outcome = requestVotes(List.of(conflictingPayment)).getFirst();
-
-        expectFailure(
-                "a shard that follows the ledger votes for settled coins after 5 s of catching up",
-                () -> assertThat(outcome).isInstanceOf(VoteOutcome.Refused.class));
+    private void finishCatchUp() {
+        operator.setFeedPageRanges(SpendFeedPage.MAX_RANGES);
+        simulation.runFor(POLL_DELAY);
     }
 
     @Test
     void votesWithoutDelayWhileTheLedgerIsSilent() {
-        simulation.getNetwork().dropMessages(message -> message.hasMethod(SpendFeedMethods.READ_SPEND_FEED));
+        dropFeedMessages();
 
         for (int index = 0; index < 100; index++) {
             simulation.runFor(Duration.ofMillis(150));
