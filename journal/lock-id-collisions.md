@@ -13,6 +13,6 @@ A proven lock also lent its number to the other, which then got votes before it 
 
 Storing whole IDs was rejected: the records of earlier releases and the ledger's references have only 128 bits. What remains needs the collision, and a closure that takes over a minute from the ledger's answer to a member that keeps serving.
 
-**Cost.** 8 more bytes of heap for each live lock, and two more index lookups at the ledger for each closed one.
+**Cost.** Two more index lookups at the ledger for each closed lock. A slot has 8 more bytes. A lock still takes at most 80, because the slot index is now half to three quarters full instead of at most half; its entries carry hash bits, so the longer probes stay inside it.
 
 **Tests.** `LockTableTest`, and `RecordTableTest.proofOfOneLockDoesNotCountForAnotherWithTheSameIdPrefix` and `closureKeepsARecordThatIsNotOldAtItsTime`.

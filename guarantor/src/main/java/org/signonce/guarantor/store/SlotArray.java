@@ -48,8 +48,11 @@ final class SlotArray {
     private final IntArrayList freeSlots = new IntArrayList();
     private long[][] pages = new long[1][];
     private int slotLimit;
-    /** A slot plus one, or 0. At most half full. */
-    private int[] index = new int[4];
+    /**
+     * An entry is 0, or a slot plus one in the bits of {@link #getSlotMask} and its hash in the others, so that a probe seldom
+     * reads another key's slot. The index grows from three quarters to half full, and so takes at most 8 bytes for a slot.
+     */
+    private int[] index = new int[2];
 
     private long liveBytes;
 
@@ -74,11 +77,11 @@ final class SlotArray {
     }
 
     int findSlot(LockKey key) {
-        int mask = index.length - 1;
-        for (int position = hash(key.idHigh(), key.idLow()) & mask;
+        int hash = hash(key.idHigh(), key.idLow());
+        for (int position = findCandidatePosition(hash, getHomePosition(hash));
                 index[position] != 0;
-                position = (position + 1) & mask) {
-            int slot = index[position] - 1;
+                position = findCandidatePosition(hash, getNextPosition(position))) {
+            int slot = getIndexedSlot(position);
             if (get(slot, ID_HIGH) == key.idHigh()
                     && get(slot, ID_LOW) == key.idLow()
                     && getPartitionKey(slot) == key.partitionKey()) {
@@ -90,7 +93,8 @@ final class SlotArray {
 
     /** Returns the first slot that {@link #findSlot} would examine, or {@link #ABSENT}. */
     int findFirstCandidate(LockKey key) {
-        return index[hash(key.idHigh(), key.idLow()) & (index.length - 1)] - 1;
+        int hash = hash(key.idHigh(), key.idLow());
+        return getIndexedSlot(findCandidatePosition(hash, getHomePosition(hash)));
     }
 
     /** Returns {@code slot}. It reads both cache lines that the slot may span. */
@@ -120,8 +124,8 @@ final class SlotArray {
         set(slot, KEY_AND_FALLBACK_TIME, key.partitionKey() << FALLBACK_TIME_BITS);
         set(slot, ID_HIGH, key.idHigh());
         set(slot, ID_LOW, key.idLow());
-        if (2 * getSize() > index.length) {
-            rebuildIndex(2 * index.length);
+        if (4L * getSize() > 3L * index.length) {
+            rebuildIndex(2 * getSize());
         } else {
             addToIndex(slot);
         }
@@ -276,28 +280,53 @@ final class SlotArray {
     }
 
     private void addToIndex(int slot) {
-        int mask = index.length - 1;
-        int position = hashSlot(slot) & mask;
+        int hash = hashSlot(slot);
+        int position = getHomePosition(hash);
         while (index[position] != 0) {
-            position = (position + 1) & mask;
+            position = getNextPosition(position);
         }
-        index[position] = slot + 1;
+        index[position] = (hash & ~getSlotMask()) | (slot + 1);
     }
 
     /** Moves later entries of the probe sequence into the vacated position, so that no tombstone remains. */
     private void removeFromIndex(int slot) {
-        int mask = index.length - 1;
-        int vacant = hashSlot(slot) & mask;
-        while (index[vacant] != slot + 1) {
-            vacant = (vacant + 1) & mask;
+        int vacant = getHomePosition(hashSlot(slot));
+        while (getIndexedSlot(vacant) != slot) {
+            vacant = getNextPosition(vacant);
         }
-        for (int position = (vacant + 1) & mask; index[position] != 0; position = (position + 1) & mask) {
-            if (((position - hashSlot(index[position] - 1)) & mask) >= ((position - vacant) & mask)) {
+        for (int position = getNextPosition(vacant); index[position] != 0; position = getNextPosition(position)) {
+            int home = getHomePosition(hashSlot(getIndexedSlot(position)));
+            if (Math.floorMod(position - home, index.length) >= Math.floorMod(position - vacant, index.length)) {
                 index[vacant] = index[position];
                 vacant = position;
             }
         }
         index[vacant] = 0;
+    }
+
+    /** Returns the first position from {@code startPosition} on that is empty, or whose entry matches {@code hash}. */
+    private int findCandidatePosition(int hash, int startPosition) {
+        int position = startPosition;
+        while (index[position] != 0 && ((index[position] ^ hash) & ~getSlotMask()) != 0) {
+            position = getNextPosition(position);
+        }
+        return position;
+    }
+
+    private int getHomePosition(int hash) {
+        return Integer.remainderUnsigned(hash, index.length);
+    }
+
+    private int getNextPosition(int position) {
+        return position + 1 == index.length ? 0 : position + 1;
+    }
+
+    private int getIndexedSlot(int position) {
+        return (index[position] & getSlotMask()) - 1;
+    }
+
+    private int getSlotMask() {
+        return -1 >>> Integer.numberOfLeadingZeros(index.length);
     }
 
     private long getPartitionKey(int slot) {

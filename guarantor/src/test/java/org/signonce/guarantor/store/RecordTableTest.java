@@ -217,7 +217,7 @@ class RecordTableTest {
                         .toList()));
         copyPass(KeyRange.ALL, 0, () -> {});
 
-        assertThat(List.of(source, target)).allMatch(table -> table.getLiveBytes() <= 88L * keys.size());
+        assertThat(List.of(source, target)).allMatch(table -> table.getLiveBytes() <= 80L * keys.size());
         assertOffsets(target, _ -> true);
         addRandomSpends(1_000);
         assertOffsets(source, _ -> true);
