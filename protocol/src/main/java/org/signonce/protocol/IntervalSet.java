@@ -74,6 +74,15 @@ public final class IntervalSet implements Encodable {
         return index % 2 == 1 && end <= bounds[index];
     }
 
+    /** Returns the number of coins of {@code [start, end)} that are in this set. */
+    public long getOverlapLength(long start, long end) {
+        long length = 0;
+        for (int index = countBoundsAtMost(start) / 2; index < getIntervalCount() && getStart(index) < end; index++) {
+            length += Math.min(end, getEnd(index)) - Math.max(start, getStart(index));
+        }
+        return length;
+    }
+
     public int getIntervalCount() {
         return bounds.length / 2;
     }

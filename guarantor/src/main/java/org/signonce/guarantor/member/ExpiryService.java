@@ -104,7 +104,7 @@ public final class ExpiryService {
                     .filter(lock -> shard.range().contains(lock.partitionKey()))
                     .toList();
             if (!locks.isEmpty()) {
-                settler.settleLocks(shard, locks, _ -> {});
+                settler.settleLocks(shard, locks, (_, _) -> {}, _ -> {});
             }
         }
         environment.schedule(BUSY_LOCK_INTERVAL, this::settleBusyLocks);

@@ -48,7 +48,7 @@ final class LockAuditor {
         ScanCursor next = table.listLocks(shard.range(), cursor, LOCKS_PER_STEP, locks);
         cursor = next == null ? ScanCursor.START : next;
         shardIndex += next == null ? 1 : 0;
-        settler.settleLocks(shard, locks, closedCount -> {
+        settler.settleLocks(shard, locks, (_, _) -> {}, closedCount -> {
             int halvingCount = Math.min(closedCount.orElse(0) / CLOSED_LOCKS_PER_HALVING, Integer.SIZE);
             Duration delay = IDLE_DELAY.multipliedBy(locks.size()).dividedBy((long) LOCKS_PER_STEP << halvingCount);
             environment.schedule(BUSY_DELAY.plus(delay), this::runStep);

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -62,8 +63,15 @@ final class LockSettler {
         this.replicationTimeout = Duration.ofMillis(config.replicationTimeoutMillis());
     }
 
-    /** Passes {@code callback} the number of locks that it has closed, or empty if the ledger did not answer. */
-    void settleLocks(ShardConfiguration shard, List<LockKey> locks, Consumer<OptionalInt> callback) {
+    /**
+     * Passes {@code callback} the number of locks that it has closed, or empty if the ledger did not answer. Before that,
+     * {@code onSpentRanges} gets each answer of the ledger.
+     */
+    void settleLocks(
+            ShardConfiguration shard,
+            List<LockKey> locks,
+            BiConsumer<LockKey, IntervalSet> onSpentRanges,
+            Consumer<OptionalInt> callback) {
         if (!hasLedger) {
             environment.execute(() -> callback.accept(OptionalInt.empty()));
             return;
@@ -77,7 +85,7 @@ final class LockSettler {
             environment.execute(() -> callback.accept(OptionalInt.of(0)));
         }
         List<OptionalInt> closedCounts = new ArrayList<>();
-        groups.forEach(group -> settleCommitteeLocks(shard, group, closedCount -> {
+        groups.forEach(group -> settleCommitteeLocks(shard, group, onSpentRanges, closedCount -> {
             closedCounts.add(closedCount);
             if (closedCounts.size() == groups.size()) {
                 callback.accept(
@@ -86,9 +94,16 @@ final class LockSettler {
         }));
     }
 
-    private void settleCommitteeLocks(ShardConfiguration shard, List<LockKey> locks, Consumer<OptionalInt> callback) {
+    private void settleCommitteeLocks(
+            ShardConfiguration shard,
+            List<LockKey> locks,
+            BiConsumer<LockKey, IntervalSet> onSpentRanges,
+            Consumer<OptionalInt> callback) {
         ledger.getSpentRanges(toReferences(locks), result -> {
             if (result instanceof CallResult.Success<List<IntervalSet>>(List<IntervalSet> spentRanges)) {
+                for (int index = 0; index < locks.size(); index++) {
+                    onSpentRanges.accept(locks.get(index), spentRanges.get(index));
+                }
                 closeLocks(
                         shard,
                         replicas.isServing(shard) ? coalesceLocks(shard, locks, spentRanges) : List.of(),

@@ -4,13 +4,16 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.RecordTable;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.runtime.Environment;
@@ -112,27 +115,29 @@ final class TableSweep {
     /** After a failure, one query at a time tests the ledger, so that the sweep does not wait for many timeouts. */
     private void settleBatch(ShardConfiguration shard, List<LockKey> locks) {
         if (hasQueryFailed && queryCount > 0) {
-            limitUnsettledRecords(shard, locks);
+            limitUnsettledRecords(shard, locks, Map.of());
             return;
         }
         queryCount++;
-        settler.settleLocks(shard, locks, closedCount -> {
+        Map<LockKey, IntervalSet> spentRanges = new HashMap<>();
+        settler.settleLocks(shard, locks, spentRanges::put, closedCount -> {
             queryCount--;
             hasQueryFailed = closedCount.isEmpty();
-            limitUnsettledRecords(shard, locks);
+            limitUnsettledRecords(shard, locks, spentRanges);
         });
     }
 
     /** Without these bounds, a long outage of the ledger would exhaust the memory. */
-    private void limitUnsettledRecords(ShardConfiguration shard, List<LockKey> locks) {
+    private void limitUnsettledRecords(
+            ShardConfiguration shard, List<LockKey> locks, Map<LockKey, IntervalSet> spentRanges) {
         if (!replicas.isServing(shard)) {
             return;
         }
         long nowSeconds = LockStore.getTimeSeconds(environment);
         for (LockKey lock : locks) {
             if (isTableFull
-                    ? table.limitOldRecords(lock, nowSeconds, 0, _ -> true)
-                    : table.limitOldRecords(lock, nowSeconds, RecordTable.PROTECTED_RECORDS, budget::isExceededBy)) {
+                    ? table.limitOldRecords(lock, nowSeconds, 0, (_, _) -> true)
+                    : budget.limitRecords(table, lock, spentRanges.get(lock), nowSeconds)) {
                 forcedCounter.increment();
             }
         }

@@ -1,8 +1,17 @@
 package org.signonce.guarantor.member;
 
+import java.util.HashMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.store.LockKey;
+import org.signonce.guarantor.store.RecordTable;
+import org.signonce.protocol.IntervalSet;
+
 /**
- * Chooses the old unsettled records that a node keeps within {@code max_unsettled_records}. Larger amounts come first, so
- * displacing a record takes that many spends of a similar amount. Keys and locks cost nothing, and coins do.
+ * Chooses the old unsettled records that a node keeps within {@code max_unsettled_records}. Larger unspent amounts come
+ * first, so displacing a record takes that many records that each keep a similar amount locked. Keys, locks and coins that
+ * another spend has consumed cost nothing.
  */
 final class UnsettledRecordBudget {
     private final long maxCount;
@@ -11,12 +20,19 @@ final class UnsettledRecordBudget {
     private final long[] counts = new long[Long.SIZE];
     private final long[] quotas = new long[Long.SIZE];
 
+    // The mean unspent amount of the records of each partly spent lock, for a sweep in which the ledger does not
+    // answer.
+    private Map<LockKey, Long> meanAmounts = new HashMap<>();
+    private Map<LockKey, Long> previousMeanAmounts = Map.of();
+
     UnsettledRecordBudget(long maxCount) {
         this.maxCount = maxCount;
     }
 
     /** Divides the budget by what the previous sweep has counted. */
     void startSweep() {
+        previousMeanAmounts = meanAmounts;
+        meanAmounts = new HashMap<>();
         long remainingCount = maxCount;
         for (int index = 0; index < counts.length; index++) {
             quotas[index] = remainingCount;
@@ -25,8 +41,32 @@ final class UnsettledRecordBudget {
         }
     }
 
+    /**
+     * Coalesces the old records of {@code lock} that exceed the budget, and returns whether there were any.
+     *
+     * @param spentRanges null if the ledger did not answer
+     */
+    boolean limitRecords(RecordTable table, LockKey lock, @Nullable IntervalSet spentRanges, long nowSeconds) {
+        long maxAmount = previousMeanAmounts.getOrDefault(lock, Long.MAX_VALUE);
+        var amounts = new LongSummaryStatistics();
+        var unspentAmounts = new LongSummaryStatistics();
+        boolean hasCoalesced = table.limitOldRecords(lock, nowSeconds, RecordTable.PROTECTED_RECORDS, (start, end) -> {
+            long amount = end - start;
+            long unspentAmount = spentRanges == null
+                    ? Math.min(amount, maxAmount)
+                    : Math.max(1, amount - spentRanges.getOverlapLength(start, end));
+            amounts.accept(amount);
+            unspentAmounts.accept(unspentAmount);
+            return isExceededBy(unspentAmount);
+        });
+        if (unspentAmounts.getSum() < amounts.getSum()) {
+            meanAmounts.put(lock, unspentAmounts.getSum() / unspentAmounts.getCount());
+        }
+        return hasCoalesced;
+    }
+
     /** Counts a record of {@code amount}, and returns whether it exceeds the budget. */
-    boolean isExceededBy(long amount) {
+    private boolean isExceededBy(long amount) {
         int index = Long.numberOfLeadingZeros(amount);
         return ++counts[index] > quotas[index];
     }

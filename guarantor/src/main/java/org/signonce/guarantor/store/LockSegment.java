@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
@@ -288,7 +287,7 @@ final class LockSegment {
     }
 
     /** See {@link RecordTable#limitOldRecords}. */
-    boolean limitOldRecords(int slot, long nowSeconds, int protectedCount, LongPredicate isExcess) {
+    boolean limitOldRecords(int slot, long nowSeconds, int protectedCount, LockState.RangePredicate isExcess) {
         long previousSequence = context.sequence;
         applyChange(slot, decodeState(slot), state -> {
             boolean changed = state.limitOldRecords(nowSeconds, protectedCount, isExcess);

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.IntervalSet;
@@ -51,6 +50,12 @@ public final class LockState {
      * that lacks this format rejects the count.
      */
     private static final int MARKED_FORMAT_FLAG = 2 * MAX_EXACT_RECORDS;
+
+    /** A test of the coins {@code [start, end)}. */
+    @FunctionalInterface
+    public interface RangePredicate {
+        boolean test(long start, long end);
+    }
 
     private IntervalSet intervals = IntervalSet.EMPTY;
     /** Exact records, sorted by offset. */
@@ -247,13 +252,13 @@ public final class LockState {
                 return true;
             }
         }
-        boolean changed = spentRanges.getIntervalCount() > 0 && coalesceOldest(oldCount, spentRanges, _ -> false);
+        boolean changed = spentRanges.getIntervalCount() > 0 && coalesceOldest(oldCount, spentRanges, (_, _) -> false);
         int excessCount = countOldRecords(nowSeconds) - maxUnsettledCount;
-        return (excessCount > 0 && coalesceOldest(excessCount, spentRanges, _ -> true)) || changed;
+        return (excessCount > 0 && coalesceOldest(excessCount, spentRanges, (_, _) -> true)) || changed;
     }
 
     /** See {@link RecordTable#limitOldRecords}. */
-    boolean limitOldRecords(long nowSeconds, int protectedCount, LongPredicate isExcess) {
+    boolean limitOldRecords(long nowSeconds, int protectedCount, RangePredicate isExcess) {
         int candidateCount = countOldRecords(nowSeconds) - protectedCount;
         return candidateCount > 0 && coalesceOldest(candidateCount, IntervalSet.EMPTY, isExcess);
     }
@@ -262,7 +267,7 @@ public final class LockState {
     boolean enforceLimits() {
         // A quarter is freed at once, so that the cost per record stays constant.
         boolean changed = recordCount > MAX_EXACT_RECORDS
-                && coalesceOldest(recordCount - MAX_EXACT_RECORDS * 3 / 4, IntervalSet.EMPTY, _ -> true);
+                && coalesceOldest(recordCount - MAX_EXACT_RECORDS * 3 / 4, IntervalSet.EMPTY, (_, _) -> true);
         int excessCount = intervals.getIntervalCount() - MAX_INTERVALS;
         if (excessCount > 0) {
             // Wallets spend from left to right, so the lowest gaps are the oldest.
@@ -345,7 +350,7 @@ public final class LockState {
     }
 
     /** Merges the intervals and the eligible ones of the {@code oldCount} oldest records in one pass over both. */
-    private boolean coalesceOldest(int oldCount, IntervalSet spentRanges, LongPredicate isForcedByAmount) {
+    private boolean coalesceOldest(int oldCount, IntervalSet spentRanges, RangePredicate isForced) {
         BitSet oldIndexes = findOldestRecords(oldCount);
         LongArrayList bounds = new LongArrayList();
         int intervalIndex = 0;
@@ -362,8 +367,7 @@ public final class LockState {
                         spentRanges);
             }
             if (oldIndexes.get(index)
-                    && (isForcedByAmount.test(get(index, END) - start)
-                            || spentRanges.contains(start, get(index, END)))) {
+                    && (isForced.test(start, get(index, END)) || spentRanges.contains(start, get(index, END)))) {
                 appendInterval(bounds, start, get(index, END), keptEnd, spentRanges);
             } else if (index < recordCount) {
                 keptEnd = get(index, END);

@@ -8,7 +8,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
@@ -399,10 +398,11 @@ public final class RecordTable {
     }
 
     /**
-     * Passes the amount of each old record of a lock, except the newest {@code protectedCount}, to {@code isExcess}, and
+     * Passes the coins of each old record of a lock, except the newest {@code protectedCount}, to {@code isExcess}, and
      * coalesces the record if that returns true. Returns whether it has coalesced any.
      */
-    public boolean limitOldRecords(LockKey key, long nowSeconds, int protectedCount, LongPredicate isExcess) {
+    public boolean limitOldRecords(
+            LockKey key, long nowSeconds, int protectedCount, LockState.RangePredicate isExcess) {
         return isCoalescible(key)
                 && getOrCreateSegment(key)
                         .limitOldRecords(getSlots(key).findSlot(key), nowSeconds, protectedCount, isExcess);

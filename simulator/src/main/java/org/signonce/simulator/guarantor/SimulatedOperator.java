@@ -33,6 +33,7 @@ import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedPage;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -87,6 +88,7 @@ public final class SimulatedOperator {
     private final Map<Long, List<Long>> closedNumbersByIdWord = new HashMap<>();
 
     private int feedPageRanges = 8;
+    private final Map<Long, IntervalSet> spentRangesByIdWord = new HashMap<>();
     private long falselySpentEnd = Long.MAX_VALUE;
 
     /**
@@ -237,6 +239,10 @@ public final class SimulatedOperator {
                 lock.id().word0(), List.of(lock.provenLock().proof().getLockNumber()));
     }
 
+    public void setSpentRanges(Hash lockId, IntervalSet spentRanges) {
+        spentRangesByIdWord.put(lockId.word0(), spentRanges);
+    }
+
     /** Makes the ledger stop claiming that the coins of open locks from {@code offset} on are spent. */
     void limitFalseSpentRanges(long offset) {
         falselySpentEnd = offset;
@@ -274,8 +280,13 @@ public final class SimulatedOperator {
                 return;
             }
             responder.respond(locks.stream()
-                    .map(lock -> IntervalSet.ofBounds(
-                            0, closedNumbersByIdWord.containsKey(lock.idWord0()) ? Long.MAX_VALUE : falselySpentEnd))
+                    .map(lock -> spentRangesByIdWord.getOrDefault(
+                            lock.idWord0(),
+                            IntervalSet.ofBounds(
+                                    0,
+                                    closedNumbersByIdWord.containsKey(lock.idWord0())
+                                            ? Long.MAX_VALUE
+                                            : falselySpentEnd)))
                     .toList());
         });
         network.register(

@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 
@@ -27,7 +30,35 @@ class OwnerIsolationTest extends OperatorFixture {
         assertVoted(taps);
     }
 
-    /** The cheater can get most coins of each record back through the other operators. */
+    /** The other operators have certified 999 coins of each record back to the cheater. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recycledCoinsDoNotDisplaceTheRecordsOfAnotherOwner(boolean failsLedger) {
+        List<Payment> cheats = createPayments(payments.createLock(), 100, 1_000);
+        long[] bounds = LongStream.range(0, 100)
+                .flatMap(index -> LongStream.of(1_000 * index, 1_000 * index + 999))
+                .toArray();
+        setSpentRanges(cheats, IntervalSet.ofBounds(bounds));
+        assertVoted(cheats);
+        simulation.runFor(Duration.ofMinutes(2));
+        if (failsLedger) {
+            simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.GET_SPENT_RANGES));
+        }
+        List<Payment> taps = createPayments(lock, 22, 280);
+        setSpentRanges(taps, IntervalSet.EMPTY);
+        assertVoted(taps);
+
+        simulation.runFor(Duration.ofMinutes(2));
+
+        assertVoted(taps);
+    }
+
+    private void setSpentRanges(List<Payment> paymentsOfOneLock, IntervalSet spentRanges) {
+        operator.setSpentRanges(
+                paymentsOfOneLock.getFirst().spend().inputs().getFirst().lockId(), spentRanges);
+    }
+
+    /** The cheater keeps all of those coins locked, or the ledger has been down since it got them back. */
     @Test
     void spendsOfLargerAmountsDoNotDisplaceTheRecordsOfAnotherOwner() {
         simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.GET_SPENT_RANGES));
