@@ -170,8 +170,13 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
 
     /** Puts the current CA certificate of {@code organization} into the network file and into every node's copy of it. */
     public void updateNetworkFiles(String organization) {
+        updateNetworkFiles(organization, nodes);
+    }
+
+    /** Updates only the cluster directory's own file and those of {@code updatedNodes}. */
+    public void updateNetworkFiles(String organization, List<NodeSpec> updatedNodes) {
         String certificate = getOrganization(organization).readAuthority().getCertificatePem();
-        Stream.concat(Stream.of(directory), nodes.stream().map(this::getNodeDirectory))
+        Stream.concat(Stream.of(directory), updatedNodes.stream().map(this::getNodeDirectory))
                 .map(parent -> parent.resolve(OrganizationDirectory.NETWORK_FILE))
                 .filter(Files::exists)
                 .forEach(file ->

@@ -1,11 +1,11 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import static org.signonce.systemtests.CommandResult.runCommand;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -148,12 +148,13 @@ class JoinNetworkTest {
     private static void restartNodeBeforeTheResetIsAnnounced(JoinedOperator operator) throws Exception {
         try (LocalCluster nodes = LocalCluster.attach(operator.directory())) {
             NodeSpec node = nodes.getDeployment().nodes().getLast();
+            Path previousTlsFile = nodes.getDeployment().getTlsFile(node).resolveSibling("tls.pem.previous");
+            waitUntil("the node has read its new tls.pem", () -> Files.exists(previousTlsFile));
             nodes.restartNode(node);
             waitUntil("the node has started", () -> NodeProbe.fetchVersion(node) != null);
             String status = NodeProbe.fetchPage(node, "/status");
-            expectFailure(
-                    "a node that restarts during a CA reset is cut off",
-                    () -> assertThat(status).doesNotContain("was not issued by the current CA"));
+            assertThat(status).doesNotContain("was not issued by the current CA");
+            waitUntil("the node is ready", () -> NodeProbe.isReady(node));
         }
     }
 

@@ -139,7 +139,8 @@ public final class CertificateAdmin {
         CertificateAuthority authority = CertificateAuthority.generate(operatorName);
         keys.writeAuthority(authority);
         keys.issueAdminIdentity(authority);
-        deployment.updateNetworkFiles(operatorName);
+        // A node that restarts must trust the old CA until the issuer has announced the new one.
+        deployment.updateNetworkFiles(operatorName, List.of());
         try (var session = new AdminSession(deployment, operatorName, Duration.ZERO, _ -> {})) {
             var admin = new CertificateAdmin(session);
             admin.requireOperator().requireAllNodes();

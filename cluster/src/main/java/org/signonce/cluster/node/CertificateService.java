@@ -1,5 +1,7 @@
 package org.signonce.cluster.node;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
@@ -40,12 +42,17 @@ public final class CertificateService {
     private final ProductionEnvironment environment;
     private final LocalIdentity local;
     private final Path tlsFile;
+
+    /** Holds the presented identity while the network does not accept the one in {@code tlsFile}, as during a CA reset. */
+    private final Path previousTlsFile;
+
     private final IoQueue fileQueue;
 
     CertificateService(ProductionEnvironment environment, Path tlsFile) {
         this.environment = environment;
         this.local = environment.getLocalIdentity();
         this.tlsFile = tlsFile;
+        this.previousTlsFile = tlsFile.resolveSibling(tlsFile.getFileName() + ".previous");
         this.fileQueue = environment.getStorage().createIoQueue();
     }
 
@@ -60,6 +67,7 @@ public final class CertificateService {
     }
 
     void start() {
+        restorePreviousIdentity();
         // Reads and writes share a queue, so a read of the previous file cannot undo an installation.
         FileReloader.watchFile(environment, fileQueue, this::readFile, this::adoptIdentity);
         environment
@@ -96,12 +104,34 @@ public final class CertificateService {
                         label);
     }
 
+    private void restorePreviousIdentity() {
+        if (local.findDefect(local.getIdentity().certificate()) != null && Files.exists(previousTlsFile)) {
+            try {
+                adoptIdentity(requireValid(TlsIdentity.read(previousTlsFile)));
+            } catch (IllegalArgumentException | ConfigException exception) {
+                LOG.warn("Ignoring {}: {}", previousTlsFile, exception.getMessage());
+            }
+        }
+    }
+
     private TlsIdentity readFile() {
         TlsIdentity identity = TlsIdentity.read(tlsFile);
         try {
-            return identity.equals(local.getIdentity()) ? identity : requireValid(identity);
+            if (!identity.equals(local.getIdentity())) {
+                requireValid(identity);
+            }
+            if (Files.exists(previousTlsFile) && local.findDefect(identity.certificate()) == null) {
+                Files.delete(previousTlsFile);
+            }
+            return identity;
         } catch (IllegalArgumentException exception) {
+            if (!Files.exists(previousTlsFile)) {
+                local.getIdentity().write(previousTlsFile);
+            }
             throw new ConfigException(tlsFile + ": " + exception.getMessage(), exception);
+        } catch (IOException exception) {
+            LOG.warn("Cannot delete {}", previousTlsFile, exception);
+            return identity;
         }
     }
 
