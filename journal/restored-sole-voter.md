@@ -11,25 +11,28 @@ The growth needs a witness outside the operator. `node add` announces the new no
 A node that starts as the only voter leads nothing until `SoleVoterCheck` passes: it reads the announcement from a ledger node or a whole gateway group
 (a gateway answers only once it has reached the ledger since its start), and every announced node must report that its Raft log names no larger group. A sole voter also refuses Raft calls, because it has committed entries that the real group lacks.
 
+No command announced a growth before 0.4.0. So the leader of an operator that began with one node also reports, every 30 s, to the ledger nodes and gateways that it has several voters, and they store that.
+
+Gateways count only while no ledger node answers, and only if they run 0.4.0. Adding the second node waits until one gateway of every group has the announcement, so no whole group can be without it.
+
 ## Failed attempts
 
 - Comparing map versions with the announced nodes: they report version 0 until they have a leader, so the check passed when all four started together. The test showed it.
 - Asking only the ledger: a one-node operator could not restart during a ledger outage. `GatewayRestartTest` showed it.
 - Accepting the stored copies of a gateway group: a tester (a model) got a second vote through a group that was down during the growth.
+- Letting a node publish the missing announcement would let a stolen node change its operator's addresses. It was not built.
 - Revoking the first node's certificate at the growth does not stop its votes, which the voting key signs.
 
 ## Cost
 
 - An operator with one node votes about two seconds later after a start, and needs a ledger node or a whole gateway group then.
-- Adding its second to fourth node needs the ledger. If the first node restarts before an announced node has run, it waits for that node.
+- Adding its second to fourth node needs the ledger, and the second also one gateway of every group. If the first node restarts before an announced node has run, it waits for that node.
 - The restored node stays a shard member, but is a voter again only with an empty disk.
 
 ## Still open
 
-An operator that grew under an earlier release has no announcement until it runs `certificate replace-ca`, and a tester (a model) got the second vote there. Its nodes should report the growth to the ledger themselves.
-
-A gateway group that is older than 0.4.0, or has run without the ledger since before the growth, can give an outdated answer. No test covers that.
+An operator that grew under an earlier release is protected only once its leader and the ledger have run 0.4.0.
 
 ## Test
 
-`ShardMapConsensusTest.nodeThatIsRestoredAsTheOnlyVoterStoresNoMap`.
+`ShardMapConsensusTest.nodeThatIsRestoredAsTheOnlyVoterStoresNoMap` and `restoredFirstNodeOfAnOperatorThatGrewUnderAnEarlierReleaseDoesNotLead`, and `AnnouncementOutageTest`.

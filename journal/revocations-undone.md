@@ -13,8 +13,7 @@
 
 Verifying a node's answer was not enough, because every node has the voting key.
 
-**Still open.** A guarantor with a new disk learns revocations only from the ledger. Asking its peers needs an announcement that a node cannot forge, and a way to reach peers whose CA it does not know.
-Some clients do not apply revocations.
+A node with a new disk is covered in [its own entry](new-disk-misses-announcements.md).
 
 **Cost.** While the ledger is down, a certificate command needs two nodes. An `operator.json` with an announcement needs `operator register` of 0.4.0.
 

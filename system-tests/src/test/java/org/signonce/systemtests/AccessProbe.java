@@ -25,6 +25,7 @@ import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.access.AccessTable;
 import org.signonce.protocol.access.AttestedCall;
+import org.signonce.protocol.access.GrowthReport;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.access.SignedQuery;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
@@ -279,6 +280,8 @@ final class AccessProbe implements AutoCloseable {
         callMethod(AccessMethods.GET_CHALLENGE, Empty.INSTANCE);
         callMethod(AccessMethods.GET_ACCESS_POLICY, Empty.INSTANCE);
         callMethod(AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO);
+        callMethod(AccessMethods.GET_ENDORSED_ANNOUNCEMENTS, Hash.ZERO);
+        callMethod(AccessMethods.EXCHANGE_GROWTH, new GrowthReport("operator-0", true));
         callMethod(
                 AccessMethods.PUT_ANNOUNCEMENT,
                 OperatorAnnouncement.sign(

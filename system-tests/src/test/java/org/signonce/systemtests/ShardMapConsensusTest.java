@@ -1,7 +1,6 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import java.io.IOException;
@@ -74,12 +73,8 @@ class ShardMapConsensusTest {
 
             group.restoreDisk(0);
             group.startNodes(0);
-            waitForLeadershipOrReason(group.getPeer(0), "waits for the announced nodes");
-
-            boolean isLeading = group.findLeader().isPresent();
-            expectFailure(
-                    "the restored first node of an operator that grew before 0.4.0 votes twice",
-                    () -> assertThat(isLeading).isFalse());
+            waitForLeadershipOrReason(group.getPeer(0), "so it is an old copy");
+            assertThat(group.findLeader()).isEmpty();
         }
     }
 
@@ -94,8 +89,8 @@ class ShardMapConsensusTest {
                 .compareAndSet(group.readMap().withNodes(group.getNodes()))
                 .getOrThrow();
         group.waitForVoters(0, 1, 2, 3);
+        group.waitForGrowthReport(0);
         group.stopNodes(0, 1, 2, 3);
-
         return first;
     }
 

@@ -17,15 +17,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.cluster.Directories;
 import org.signonce.cluster.local.PortReservation;
+import org.signonce.guarantor.control.ratis.GrowthWitnesses;
 import org.signonce.guarantor.control.ratis.RaftSettings;
 import org.signonce.guarantor.control.ratis.RatisShardMapStore;
 import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.GrowthReport;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.access.GrowthRegistry;
 import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
@@ -96,7 +99,10 @@ final class ShardMapGroup implements AutoCloseable {
         var announcement = OperatorAnnouncement.sign(NETWORK_ID, 1, operator, List.of(), votingKey);
         announcer = ProductionEnvironment.builder("announcer", NETWORK_ID)
                 .setIdentity(authority.issue("announcer"))
+                .trustOrganization(ORGANIZATION, authority.getCertificatePem())
+                .createDataDirectory(directory.resolve("announcer"))
                 .build();
+        announcer.runOnLoop(() -> new GrowthRegistry(announcer).start(NETWORK_ID));
         announcer.runOnLoop(() -> announcer
                 .getNetwork()
                 .register(
@@ -126,7 +132,7 @@ final class ShardMapGroup implements AutoCloseable {
                     node,
                     getDataDirectory(index),
                     SETTINGS,
-                    List.of(List.of(announcementSource))));
+                    new GrowthWitnesses(List.of(announcementSource), List.of())));
             environment.runOnLoop(() -> {
                 store.subscribe(map -> learnedVersion.set(map.version()));
                 store.start();
@@ -142,6 +148,21 @@ final class ShardMapGroup implements AutoCloseable {
             peer.store().close();
             peer.environment().close();
         }
+    }
+
+    void waitForGrowthReport(int index) throws Exception {
+        ProductionEnvironment client = getPeer(index).environment();
+        var query = new GrowthReport(ORGANIZATION, false);
+        waitUntil(
+                "the leader reports the growth",
+                () -> client.<CallResult<Boolean>>await(callback -> client.getNetwork()
+                                .call(
+                                        announcementSource,
+                                        AccessMethods.EXCHANGE_GROWTH,
+                                        query,
+                                        ClusterExtension.TIMEOUT,
+                                        callback))
+                        .equals(new CallResult.Success<>(true)));
     }
 
     void withdrawAnnouncement() {

@@ -69,6 +69,10 @@ final class OperatorOptions {
     OperatorAdmin connect() throws IOException {
         Deployment deployment = loadDeployment();
         return new OperatorAdmin(
-                deployment, getOperatorName(deployment), Duration.ofSeconds(timeoutSeconds), output::printProgress);
+                        deployment,
+                        getOperatorName(deployment),
+                        Duration.ofSeconds(timeoutSeconds),
+                        output::printProgress)
+                .awaitRevocations();
     }
 }

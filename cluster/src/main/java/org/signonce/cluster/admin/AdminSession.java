@@ -57,6 +57,22 @@ public final class AdminSession implements AutoCloseable {
         environment.runOnLoop(() -> environment.getNetwork().trustOrganization(trust));
     }
 
+    /** Refuses the nodes that the ledger shows as revoked. Without the ledger, it asks the gateways and {@code ownNodes}. */
+    CompletableFuture<Void> fetchRevocations(List<Endpoint> ownNodes) {
+        return new RevocationQuery(environment, directory, organization)
+                .fetchRevokedNames(ownNodes)
+                .thenAcceptAsync(
+                        names -> {
+                            // With the first serial, the session keeps its CAs.
+                            if (!names.isEmpty()) {
+                                environment
+                                        .getNetwork()
+                                        .trustOrganization(new OrganizationTrust(organization, 0, "", names));
+                            }
+                        },
+                        environment::execute);
+    }
+
     <Q, R> CallResult<R> callNode(Endpoint node, Method<Q, R> method, Q request) {
         return startCall(node, method, request).join();
     }

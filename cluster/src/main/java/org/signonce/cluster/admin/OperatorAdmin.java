@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ import org.signonce.runtime.rpc.Endpoint;
  */
 public final class OperatorAdmin implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration REVOCATION_INTERVAL = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     /** Another partition may have closed one more batch than the one that answered, and proves the certified locks of its open batch. */
     private static final long REOPEN_HEIGHT_MARGIN = 3;
@@ -48,6 +50,7 @@ public final class OperatorAdmin implements AutoCloseable {
     private final Set<Endpoint> endpoints = new LinkedHashSet<>();
     private final CopyProgress copyProgress = new CopyProgress();
     private @Nullable Endpoint leader;
+    private long nextRevocationQueryNanos = System.nanoTime();
 
     /**
      * Connects with the administrator's certificate of {@code organization}.
@@ -67,6 +70,17 @@ public final class OperatorAdmin implements AutoCloseable {
 
     public AdminSession getSession() {
         return session;
+    }
+
+    /** Returns once this client refuses the revoked nodes. Without this call, it learns of them in the background. */
+    public OperatorAdmin awaitRevocations() {
+        fetchRevocations().join();
+        return this;
+    }
+
+    private CompletableFuture<Void> fetchRevocations() {
+        nextRevocationQueryNanos = System.nanoTime() + REVOCATION_INTERVAL.toNanos();
+        return session.fetchRevocations(List.copyOf(endpoints));
     }
 
     public OperatorStatus describeOperator() throws InterruptedException {
@@ -152,14 +166,20 @@ public final class OperatorAdmin implements AutoCloseable {
     /** Adds a node to the shard map, or ends its draining. */
     public void addNode(NodeSpec node) throws IOException, InterruptedException {
         // The first node learns from the announcement whether its disk is from before the operator grew.
-        if (describeOperator().voters().size() < VoterPolicy.VOTER_COUNT) {
+        int voterCount = describeOperator().voters().size();
+        if (voterCount < VoterPolicy.VOTER_COUNT) {
             // A new session sees the nodes that this command has added.
             try (var current = new AdminSession(
                     Deployment.load(session.deployment.directory()),
                     session.organization,
                     session.timeout,
                     session::reportProgress)) {
-                new OperatorAnnouncer(current).publishAnnouncement();
+                var announcer = new OperatorAnnouncer(current);
+                if (voterCount == 1) {
+                    announcer.publishGrowth();
+                } else {
+                    announcer.publishAnnouncement();
+                }
             }
         }
         updateNode(new NodeRequest(
@@ -248,6 +268,9 @@ public final class OperatorAdmin implements AutoCloseable {
 
     /** Asks the known leader, or else the next node in turn. */
     private @Nullable OperatorStatus fetchStatus() {
+        if (System.nanoTime() - nextRevocationQueryNanos >= 0) {
+            var _ = fetchRevocations();
+        }
         for (Endpoint endpoint : leader == null ? List.copyOf(endpoints) : List.of(leader)) {
             leader = endpoint;
             if (callLeader(AdminMethods.DESCRIBE, Empty.INSTANCE)

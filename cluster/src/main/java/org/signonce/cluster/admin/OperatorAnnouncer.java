@@ -44,6 +44,7 @@ public final class OperatorAnnouncer {
     private final SigningKey votingKey;
     private final Set<String> revokedNames = new TreeSet<>();
     private long serial;
+    private boolean isPublished;
     private @Nullable OperatorRecord announced;
 
     /**
@@ -126,9 +127,30 @@ public final class OperatorAnnouncer {
             Json.write(publicFile, announcement.operator());
         }
         session.repeatUntilDone("the ledger to store the announcement", () -> submitToLedger(announcement));
+        isPublished = true;
         long storedNanos = System.nanoTime();
         session.repeatUntilDone("the announcement to reach", () -> listOutdatedNodes(storedNanos));
         return announcement;
+    }
+
+    /**
+     * Like {@link #publishAnnouncement}, and also waits for one gateway of every group. During a ledger outage, the operator's
+     * first node asks any whole group whether it is still the only one.
+     */
+    void publishGrowth() throws InterruptedException {
+        publishAnnouncement();
+        if (!isPublished) {
+            return;
+        }
+        session.repeatUntilDone(
+                "one gateway of each group to learn of the new node",
+                () -> session.directory.gatewayGroups().stream()
+                        .map(NetworkDirectory.GatewayGroup::members)
+                        .filter(members -> listAnswers(members).stream()
+                                .flatMap(Optional::stream)
+                                .noneMatch(announcement -> announcement.serial() >= serial))
+                        .map(List::toString)
+                        .toList());
     }
 
     /** The operator's nodes do not answer a new CA, and may hold announcements that the ledger never stored. */

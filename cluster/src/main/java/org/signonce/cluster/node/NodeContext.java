@@ -22,6 +22,7 @@ import org.signonce.guarantor.GuarantorNode;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.control.ControllerConfig;
 import org.signonce.guarantor.control.OperatorNode;
+import org.signonce.guarantor.control.ratis.GrowthWitnesses;
 import org.signonce.guarantor.control.ratis.RaftSettings;
 import org.signonce.guarantor.control.ratis.RatisShardMapStore;
 import org.signonce.guarantor.map.NodeEntry;
@@ -36,6 +37,7 @@ import org.signonce.runtime.access.AccessGuard;
 import org.signonce.runtime.access.AccessPolicyReplica;
 import org.signonce.runtime.access.AccessReplicas;
 import org.signonce.runtime.access.AccessState;
+import org.signonce.runtime.access.GrowthRegistry;
 import org.signonce.runtime.access.LedgerFacts;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
@@ -124,10 +126,13 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         LedgerFacts facts = node instanceof LedgerNode ledger ? ledger.getFacts() : LedgerFacts.NONE;
         AccessState access;
         if (config.role() == Role.LEDGER || config.role() == Role.GUARANTOR) {
-            access = AccessReplicas.start(environment, directory, getEndpoint(), facts);
+            access = AccessReplicas.start(environment, directory, getEndpoint(), facts, readSigningKey());
             production.serveAttestedCalls(readSigningKey(), findLedgerPartitionIndex());
         } else {
             access = AccessPolicyReplica.start(environment, directory, getEndpoint());
+        }
+        if (config.role() == Role.LEDGER || config.role() == Role.GATEWAY) {
+            new GrowthRegistry(environment).start(directory.parameters().networkId());
         }
         production.installGuard(new AccessGuard(production, directory, identity.getOrganization(), access, facts));
         return node;
@@ -175,17 +180,18 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
 
     private Node createGuarantor(Environment environment) {
         var self = new NodeEntry(config.name(), getEndpoint(), false);
-        List<List<Endpoint>> announcementSources = Stream.concat(
-                        directory.listLedgerNodes().stream().map(List::of),
-                        directory.gatewayGroups().stream().map(NetworkDirectory.GatewayGroup::members))
-                .toList();
+        var witnesses = new GrowthWitnesses(
+                directory.listLedgerNodes(),
+                directory.gatewayGroups().stream()
+                        .map(NetworkDirectory.GatewayGroup::members)
+                        .toList());
         var store = new RatisShardMapStore(
                 environment,
                 directory.parameters().networkId(),
                 self,
                 getDataDirectory(),
                 RaftSettings.DEFAULT,
-                announcementSources);
+                witnesses);
         GuarantorConfig settings = readSettings(GuarantorConfig.DEFAULTS, GuarantorConfig.class);
         var member = new GuarantorNode(environment, settings, directory, config.name(), readSigningKey(), store);
         new BondMonitor(environment, directory, readSigningKey().getPublicKey()).start();

@@ -21,6 +21,7 @@ import org.signonce.ledger.LedgerNode;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.access.AccessPolicyReplica;
+import org.signonce.runtime.access.AnnouncementRelay;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory.Operator;
@@ -136,6 +137,9 @@ public final class NodeInitializer {
                         createGenesisMap(context, addressesByName).withAllShardsLost(environment.getWallMillis()),
                         context.config().name(),
                         environment.getRandom());
+        }
+        if (mode != Mode.GENESIS) {
+            AnnouncementRelay.initializeReplacement(storage);
         }
         GuarantorNode.initialize(storage);
     }

@@ -52,10 +52,12 @@ final class WalletRelay implements AutoCloseable {
     private final Map<String, List<String>> routedAddressesByOperator = new HashMap<>();
     private final Map<String, List<String>> announcedSeedsByOperator = new HashMap<>();
     private final AnnouncementTable announcements;
+    private final String acquirer;
     private long nextRegistryReadMillis = Long.MIN_VALUE;
 
     WalletRelay(ProductionEnvironment gatewayEnvironment, NetworkDirectory directory) {
         this.directory = directory;
+        this.acquirer = gatewayEnvironment.getLocalIdentity().getIdentity().getOrganization();
         this.metrics = gatewayEnvironment.getMetrics();
         this.environment =
                 ProductionEnvironment.builder("wallet-relay", directory).build();
@@ -146,6 +148,11 @@ final class WalletRelay implements AutoCloseable {
         nextRegistryReadMillis = environment.getMonotonicMillis() + REGISTRY_INTERVAL.toMillis();
         Endpoint ledger = directory.listLedgerNodes().getFirst();
         announcements.fetchAnnouncements(ledger, () -> {});
+        // The gateways know the announcements during a ledger outage too.
+        directory.gatewayGroups().stream()
+                .flatMap(group -> group.members().stream())
+                .filter(gateway -> gateway.organization().equals(acquirer))
+                .forEach(gateway -> announcements.fetchEndorsedAnnouncements(gateway, _ -> {}));
         environment
                 .getNetwork()
                 .call(ledger, LedgerMethods.GET_REGISTRY_DETAILS, Empty.INSTANCE, REGISTRY_INTERVAL, result -> {

@@ -1,6 +1,7 @@
 package org.signonce.protocol.access;
 
 import java.util.List;
+import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
@@ -29,6 +30,18 @@ public final class AccessMethods {
     /** Responds once the announcement is durable, also on a mirror. Fails with {@code FAILED_PRECONDITION} if another one has its serial. */
     public static final Method<OperatorAnnouncement, Empty> PUT_ANNOUNCEMENT =
             new Method<>(13, "access.put_announcement", Access.PUBLIC, OperatorAnnouncement.CODEC, Empty.CODEC);
+
+    /** Like {@link #GET_ANNOUNCEMENTS}, for the announcements whose endorsement the node holds. */
+    public static final Method<Hash, List<EndorsedAnnouncement>> GET_ENDORSED_ANNOUNCEMENTS = new Method<>(
+            27, "access.get_endorsed_announcements", Access.PUBLIC, Hash.CODEC, EndorsedAnnouncement.LIST_CODEC);
+
+    /** Ledger nodes and gateways store a growth that the operator itself reports, and return whether they hold one. */
+    public static final Method<GrowthReport, Boolean> EXCHANGE_GROWTH = new Method<>(
+            28,
+            "access.exchange_growth",
+            Access.PUBLIC,
+            Codec.of(GrowthReport::readFrom),
+            new Codec<>(ByteWriter::writeBoolean, ByteReader::readBoolean));
 
     /** Ledger nodes and guarantors respond with {@link AttestedCall#signResponse} of the enclosed method's response. */
     public static final Method<AttestedCall, byte[]> RUN_ATTESTED_CALL = new Method<>(

@@ -85,6 +85,9 @@ public final class AccessTable {
                     define(AccessMethods.GET_CHALLENGE, Kind.OPEN, ANYONE),
                     define(AccessMethods.RUN_SIGNED_QUERY, Kind.OPEN, ANYONE),
                     define(AccessMethods.GET_ANNOUNCEMENTS, Kind.OPEN, ANYONE),
+                    define(AccessMethods.GET_ENDORSED_ANNOUNCEMENTS, Kind.OPEN, ANYONE),
+                    // The handler stores only the report of a caller with the operator's certificate.
+                    define(AccessMethods.EXCHANGE_GROWTH, Kind.OPEN, ANYONE),
                     new AccessRule<>(
                             AccessMethods.PUT_ANNOUNCEMENT, Kind.PRIVILEGED, List.of(ADMINISTRATOR, ISSUER), null),
                     // The enclosed call counts against the limit of the caller's address.

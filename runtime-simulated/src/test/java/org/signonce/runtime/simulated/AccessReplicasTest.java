@@ -1,13 +1,13 @@
 package org.signonce.runtime.simulated;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +15,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.AccessPolicy;
+import org.signonce.protocol.access.EndorsedAnnouncement;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -24,11 +25,15 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.access.AccessGuard;
 import org.signonce.runtime.access.AccessPolicyReplica;
 import org.signonce.runtime.access.AccessReplicas;
+import org.signonce.runtime.access.AnnouncementRelay;
+import org.signonce.runtime.access.AnnouncementReplica;
+import org.signonce.runtime.access.AnnouncementTable;
 import org.signonce.runtime.access.LedgerFacts;
 import org.signonce.runtime.access.QuerySigner;
 import org.signonce.runtime.access.Serials;
@@ -42,6 +47,9 @@ import org.signonce.runtime.storage.DiskFile;
 class AccessReplicasTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+    private static final Method<Empty, Empty> INTERNAL_METHOD =
+            new Method<>(900, "test.internal", Access.SAME_ORGANIZATION, Empty.CODEC, Empty.CODEC);
+
     private final Simulation simulation = new Simulation(1, new NetworkId(Hash.ZERO));
     private final NetworkId networkId = simulation.getNetworkId();
     private final SigningKey issuerKey = SigningKey.generate(new Random(1));
@@ -52,8 +60,13 @@ class AccessReplicasTest {
     private final List<SimulatedMachine> peers = Stream.of("peer-1", "peer-2", "peer-3")
             .map(host -> simulation.addMachine(new Endpoint("acme", host, 1)))
             .toList();
+    private final List<SimulatedMachine> gateways = Stream.of("gateway-1", "gateway-2")
+            .map(host -> simulation.addMachine(new Endpoint("acquirer", host, 1)))
+            .toList();
     private final OperatorRecord operator = new OperatorRecord(issuer, "acme", "CA", List.of("guarantor:1"));
     private final Environment client = simulation.addClientMachine("client").boot();
+    private final Environment internalCaller =
+            simulation.addMachine(new Endpoint("acme", "caller", 1)).boot();
     private final NetworkDirectory directory = new NetworkDirectory(
             new NetworkParameters(
                     networkId,
@@ -71,7 +84,8 @@ class AccessReplicasTest {
                     peers.stream().map(SimulatedMachine::getEndpoint).toList())),
             List.of(new Committee(0, List.of(issuer), 1)),
             List.of(new NetworkDirectory.LedgerPartition(primary.getEndpoint(), mirror.getEndpoint())),
-            List.of(),
+            List.of(new NetworkDirectory.GatewayGroup(
+                    gateways.stream().map(SimulatedMachine::getEndpoint).toList())),
             List.of());
 
     @BeforeEach
@@ -175,28 +189,97 @@ class AccessReplicasTest {
 
     @Test
     void guarantorWithANewDiskLearnsRevocationsDuringALedgerOutage() {
-        var announcement = OperatorAnnouncement.sign(networkId, 1, operator, List.of("acme-4"), issuerKey);
         peers.forEach(peer -> startNode(peer.boot()));
+        OperatorAnnouncement announcement = revokeNodeAndStopLedger();
+
+        startWithNewDisk(guarantor);
+
+        assertThat(fetchAnnouncements().getOrThrow()).containsExactly(announcement);
+    }
+
+    @Test
+    void guarantorWithAnOldDiskLearnsRevocationsFromARestartedGateway() {
+        SimulatedDisk backup = guarantor.getDisk().copyDurable();
+        SimulatedMachine gateway = gateways.getFirst();
+        startGateway(gateway.boot());
+        OperatorAnnouncement announcement = revokeNodeAndStopLedger();
+        startGateway(reboot(gateway, gateway.getDisk().copyDurable()));
+
+        startNode(reboot(guarantor, backup));
+        assertThat(callInternalMethod()).isEqualTo("UNAVAILABLE");
+        simulation.runFor(TIMEOUT);
+
+        assertThat(fetchAnnouncements().getOrThrow()).containsExactly(announcement);
+    }
+
+    @Test
+    void gatewayWithANewDiskLearnsAnnouncementsDuringALedgerOutage() {
+        gateways.forEach(gateway -> startGateway(gateway.boot()));
+        OperatorAnnouncement announcement = revokeNodeAndStopLedger();
+
+        AnnouncementTable table = startGateway(reboot(gateways.getFirst(), new SimulatedDisk()));
+        simulation.runFor(TIMEOUT);
+
+        assertThat(table.listAnnouncements()).containsExactly(announcement);
+    }
+
+    @Test
+    void onePeerCanNeitherForgeNorRollBackAnAnnouncement() {
+        startGateway(gateways.getFirst().boot());
+        OperatorAnnouncement announcement = revokeNodeAndStopLedger();
+        gateways.getFirst().losePower();
+        var outdated = EndorsedAnnouncement.sign(networkId, signAnnouncement(1), issuerKey);
+        var forged = new EndorsedAnnouncement(signAnnouncement(3), outdated.ledgerSignature());
+        var answer = new AtomicReference<>(forged);
+        peers.getFirst()
+                .boot()
+                .getNetwork()
+                .register(
+                        AccessMethods.GET_ENDORSED_ANNOUNCEMENTS,
+                        (_, _, responder) -> responder.respond(List.of(answer.getAndSet(outdated))));
+
+        startWithNewDisk(guarantor);
+        assertThat(answer).hasValue(outdated);
+        assertThat(callInternalMethod()).isEqualTo("UNAVAILABLE");
+
+        startGateway(gateways.getFirst().boot());
+        simulation.runFor(TIMEOUT.multipliedBy(2));
+        assertThat(callInternalMethod()).isEqualTo("served");
+        assertThat(fetchAnnouncements().getOrThrow()).containsExactly(announcement);
+    }
+
+    private OperatorAnnouncement signAnnouncement(long serial, String... revokedNames) {
+        return OperatorAnnouncement.sign(networkId, serial, operator, List.of(revokedNames), issuerKey);
+    }
+
+    private OperatorAnnouncement revokeNodeAndStopLedger() {
+        OperatorAnnouncement announcement = signAnnouncement(2, "acme-4");
         callAsIssuer(primary, AccessMethods.PUT_ANNOUNCEMENT, announcement).getOrThrow();
         simulation.runFor(TIMEOUT);
         primary.losePower();
         mirror.losePower();
+        return announcement;
+    }
 
-        startWithNewDisk(guarantor);
+    private CallResult<List<OperatorAnnouncement>> fetchAnnouncements() {
+        return simulation.await(callback -> client.getNetwork()
+                .call(guarantor.getEndpoint(), AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO, TIMEOUT, callback));
+    }
 
-        assertThat(callAsIssuer(peers.getFirst(), AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO)
-                        .getOrThrow())
-                .containsExactly(announcement);
-        List<OperatorAnnouncement> learned = callAsIssuer(guarantor, AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO)
-                .getOrThrow();
-        expectFailure(
-                "a guarantor learns revocations and new CAs only from the ledger",
-                () -> assertThat(learned).containsExactly(announcement));
+    private AnnouncementTable startGateway(SimulatedEnvironment environment) {
+        var table = new AnnouncementTable(environment, directory);
+        new AnnouncementReplica(environment, directory, table).start();
+        AnnouncementRelay.start(environment, directory, environment.getMachine().getEndpoint(), table);
+        table.startPolling();
+        return table;
     }
 
     private void startWithNewDisk(SimulatedMachine machine) {
         SimulatedEnvironment environment = reboot(machine, new SimulatedDisk());
         AccessPolicyReplica.initialize(environment.getStorage(), directory, false);
+        if (machine.equals(guarantor)) {
+            AnnouncementRelay.initializeReplacement(environment.getStorage());
+        }
         startNode(environment);
         simulation.runFor(TIMEOUT);
     }
@@ -210,13 +293,20 @@ class AccessReplicasTest {
     private void startNode(SimulatedEnvironment environment) {
         Endpoint self = environment.getMachine().getEndpoint();
         LedgerFacts facts = LedgerFacts.NONE;
-        AccessReplicas replicas = AccessReplicas.start(environment, directory, self, facts);
+        AccessReplicas replicas = AccessReplicas.start(environment, directory, self, facts, issuerKey);
         environment
                 .getNetwork()
                 .installGuard(new AccessGuard(environment, directory, self.organization(), replicas, facts));
         environment
                 .getNetwork()
                 .register(LedgerMethods.GET_CLAIM_TOTALS, (_, _, responder) -> responder.respond(ClaimTotals.ZERO));
+        environment.getNetwork().register(INTERNAL_METHOD, (_, request, responder) -> responder.respond(request));
+    }
+
+    private String callInternalMethod() {
+        return describeResult(simulation.<CallResult<Empty>>await(callback -> internalCaller
+                .getNetwork()
+                .call(guarantor.getEndpoint(), INTERNAL_METHOD, Empty.INSTANCE, TIMEOUT, callback)));
     }
 
     private String readAnonymously(SimulatedMachine server) {

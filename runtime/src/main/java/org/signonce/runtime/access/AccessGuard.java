@@ -24,6 +24,8 @@ import org.signonce.runtime.rpc.Responder;
 public final class AccessGuard {
     private static final Domain CHALLENGE_DOMAIN = new Domain("access/challenge");
     private static final long CHALLENGE_EPOCH_MILLIS = 30_000;
+    private static final String AWAITING_REVOCATIONS_MESSAGE =
+            "waiting for the revocations of this operator, from the ledger, a gateway or two of its other nodes";
     private static final String HIDDEN_MESSAGE = "the subject does not exist, or belongs to another key";
 
     private final Environment environment;
@@ -58,6 +60,9 @@ public final class AccessGuard {
 
     /** Returns why this node cannot decide who may call it yet, or null. */
     public @Nullable String findUnreadyReason() {
+        if (state.isAwaitingAnnouncements()) {
+            return AWAITING_REVOCATIONS_MESSAGE;
+        }
         return state.isAwaitingPeer()
                 ? "waiting for the access policy and the announcements of the other node of this partition"
                 : null;
@@ -80,6 +85,15 @@ public final class AccessGuard {
         return (query.challenge().equals(computeChallenge(caller, epoch))
                         || query.challenge().equals(computeChallenge(caller, epoch - 1)))
                 && query.verify(networkId, organization);
+    }
+
+    /** Passes a request from this node's own organization to {@code handler}, once this node can tell a revoked caller. */
+    public <Q, R> void handleInternalRequest(Handler<Q, R> handler, Caller caller, Q request, Responder<R> responder) {
+        if (state.isAwaitingAnnouncements()) {
+            responder.fail(ErrorCode.UNAVAILABLE, AWAITING_REVOCATIONS_MESSAGE);
+        } else {
+            handler.handle(caller, request, responder);
+        }
     }
 
     /** Passes a request to {@code handler} if {@code rule} admits it, and fails it otherwise. {@code proof} is verified. */

@@ -15,4 +15,9 @@ public interface AccessState {
     default boolean isAwaitingPeer() {
         return false;
     }
+
+    /** Returns whether this is a guarantor that has yet to learn which of its operator's nodes are revoked. */
+    default boolean isAwaitingAnnouncements() {
+        return false;
+    }
 }

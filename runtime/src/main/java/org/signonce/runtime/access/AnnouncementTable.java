@@ -1,12 +1,15 @@
 package org.signonce.runtime.access;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.EndorsedAnnouncement;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Domain;
@@ -29,6 +32,7 @@ public final class AnnouncementTable {
     private final NetworkDirectory directory;
     private final Map<String, OperatorAnnouncement> announcementsByOrganization = new TreeMap<>();
     private final List<Consumer<OperatorAnnouncement>> listeners = new ArrayList<>();
+    private final List<BiConsumer<Endpoint, Boolean>> pollListeners = new ArrayList<>();
     private Hash digest = Hash.ZERO;
     private boolean hasReachedLedger;
 
@@ -42,6 +46,11 @@ public final class AnnouncementTable {
         listeners.add(listener);
     }
 
+    /** {@code listener} gets each ledger node that this table has asked, and whether it has answered. */
+    void addPollListener(BiConsumer<Endpoint, Boolean> listener) {
+        pollListeners.add(listener);
+    }
+
     public void startPolling() {
         LedgerPolling.startPolling(
                 environment, directory.listLedgerNodes(), ledgerNode -> fetchAnnouncements(ledgerNode, () -> {}));
@@ -51,8 +60,52 @@ public final class AnnouncementTable {
     public void fetchAnnouncements(Endpoint ledgerNode, Runnable onDone) {
         pollNode(ledgerNode, hasAnswered -> {
             hasReachedLedger |= hasAnswered;
+            pollListeners.forEach(listener -> listener.accept(ledgerNode, hasAnswered));
             onDone.run();
         });
+    }
+
+    /** Adopts what is newer at {@code node}, which need not be trusted. {@code callback} gets only what the ledger has signed. */
+    public void fetchEndorsedAnnouncements(Endpoint node, Consumer<CallResult<List<EndorsedAnnouncement>>> callback) {
+        fetchEndorsedAnnouncements(node, digest, callback);
+    }
+
+    void fetchEndorsedAnnouncements(
+            Endpoint node, Hash knownDigest, Consumer<CallResult<List<EndorsedAnnouncement>>> callback) {
+        environment
+                .getNetwork()
+                .call(
+                        node,
+                        AccessMethods.GET_ENDORSED_ANNOUNCEMENTS,
+                        knownDigest,
+                        LedgerPolling.INTERVAL,
+                        result -> callback.accept(result.map(this::mergeEndorsedAnnouncements)));
+    }
+
+    /** Stops at a repeated operator or an invalid signature, which bounds the work that one answer causes. */
+    private List<EndorsedAnnouncement> mergeEndorsedAnnouncements(List<EndorsedAnnouncement> fetched) {
+        Set<String> organizations = new HashSet<>();
+        List<EndorsedAnnouncement> verified = fetched.stream()
+                .takeWhile(next ->
+                        organizations.add(next.announcement().getOrganization()) && next.verify(directory.parameters()))
+                .toList();
+        mergeAnnouncements(
+                verified.stream().map(EndorsedAnnouncement::announcement).toList());
+        return verified;
+    }
+
+    /** Also refuses the certificates of {@code names}, until the next announcement of {@code organization} or a restart. */
+    void addRevocations(String organization, Set<String> names) {
+        OperatorAnnouncement current = announcementsByOrganization.get(organization);
+        String caCertificates = current == null
+                ? directory.getCaCertificates().get(organization)
+                : current.operator().caCertificate();
+        if (caCertificates != null) {
+            environment
+                    .getNetwork()
+                    .trustOrganization(
+                            new OrganizationTrust(organization, getSerial(organization), caCertificates, names));
+        }
     }
 
     boolean hasReachedLedger() {

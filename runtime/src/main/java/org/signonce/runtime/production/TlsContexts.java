@@ -29,13 +29,14 @@ final class TlsContexts {
         this.identity = identity;
     }
 
-    /** Returns whether {@code trust} took effect. */
+    /** Returns whether {@code trust} took effect. With the current serial, it can only add revocations. */
     boolean trustOrganization(OrganizationTrust trust) {
         CertificateVerifier current = verifiers.get(trust.organization());
-        if (current != null && current.trust().serial() >= trust.serial()) {
+        OrganizationTrust merged = current == null ? trust : current.trust().mergeTrust(trust);
+        if (current != null && current.trust().equals(merged)) {
             return false;
         }
-        verifiers.put(trust.organization(), new CertificateVerifier(trust));
+        verifiers.put(trust.organization(), new CertificateVerifier(merged));
         clientContexts.remove(trust.organization());
         return true;
     }

@@ -1,5 +1,6 @@
 package org.signonce.runtime.rpc;
 
+import java.util.HashSet;
 import java.util.Set;
 
 /**
@@ -16,5 +17,15 @@ public record OrganizationTrust(String organization, long serial, String caCerti
 
     public OrganizationTrust(String organization, String caCertificates) {
         this(organization, 0, caCertificates, Set.of());
+    }
+
+    /** Returns the one with the higher serial or, if the serials are equal, this one with the revocations of both. */
+    public OrganizationTrust mergeTrust(OrganizationTrust other) {
+        if (other.serial != serial) {
+            return other.serial > serial ? other : this;
+        }
+        Set<String> names = new HashSet<>(revokedNames);
+        names.addAll(other.revokedNames);
+        return new OrganizationTrust(organization, serial, caCertificates, names);
     }
 }

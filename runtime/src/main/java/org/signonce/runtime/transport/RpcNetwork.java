@@ -179,6 +179,11 @@ public final class RpcNetwork implements Network {
                 return () -> installed.handleRequest(
                         rule, registration.handler(), caller, proof, request, new ChannelResponder<>(method, channel));
             }
+            AccessGuard internalGuard = installed == null ? guard : null;
+            if (internalGuard != null) {
+                return () -> internalGuard.handleInternalRequest(
+                        registration.handler(), caller, request, new ChannelResponder<>(method, channel));
+            }
             return () -> registration.handler().handle(caller, request, new ChannelResponder<>(method, channel));
         } catch (DecodeException exception) {
             return () -> sendError(

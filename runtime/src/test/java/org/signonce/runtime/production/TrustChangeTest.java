@@ -8,6 +8,7 @@ import static org.signonce.runtime.production.TransportFixture.HOLD;
 import static org.signonce.runtime.production.TransportFixture.IDENTIFY;
 import static org.signonce.runtime.production.TransportFixture.TIMEOUT;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
@@ -44,6 +45,19 @@ class TrustChangeTest {
         assertThat(fixture.call(revoked, ADMIN, "")).asString().contains("UNAUTHENTICATED");
         assertThat(fixture.handledCount).hasValue(2);
         assertThat(fixture.call(other, IDENTIFY, "").getOrThrow()).isEqualTo("alpha/b");
+    }
+
+    @Test
+    void shouldOnlyAddRevocationsUnderTheCurrentSerial() {
+        setTrust(fixture.server, 1, ALPHA.getCertificatePem(), "a");
+        setTrust(fixture.server, 1, next.getCertificatePem(), "b");
+
+        for (var identity : List.of(ALPHA.issue("a"), ALPHA.issue("b"), next.issue("c"))) {
+            assertThat(fixture.call(fixture.createEnvironment(identity), ADMIN, ""))
+                    .asString()
+                    .contains("UNAUTHENTICATED");
+        }
+        fixture.call(fixture.createEnvironment(ALPHA.issue("c")), ADMIN, "").getOrThrow();
     }
 
     @Test

@@ -49,9 +49,10 @@ public record RaftSettings(Duration electionTimeout, Duration voterTimeout, int 
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
         // Metadata entries only record the commit index, at the cost of a second fsync for each update.
         Log.setLogMetadataEnabled(properties, false);
-        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("1MB"));
+        // This limits one entry, which holds a whole shard map. The write buffer must be larger.
+        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("6MB"));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
-        Log.setWriteBufferSize(properties, SizeInBytes.valueOf("1025KB"));
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf("6145KB"));
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("1MB"));
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf("64KB"));
 

@@ -34,7 +34,6 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
     private static final Logger LOG = LoggerFactory.getLogger(RatisShardMapStore.class);
     private static final String DIRECTORY_NAME = "shard-map";
     private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
-    private static final int MAX_PROBE_TICKS = 1;
 
     private final Environment environment;
     private final NetworkId networkId;
@@ -44,22 +43,19 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
     private final PeerSynchronizer synchronizer;
     private final Lineage lineage;
     private final SoleVoterCheck soleVoterCheck;
+    private final GrowthReporter growthReporter;
     private final List<Consumer<ShardMap>> listeners = new ArrayList<>();
+    private final LogStallDetector stallDetector = new LogStallDetector();
     private @Nullable ShardMap latestMap;
-    private int pendingProbeTickCount;
 
-    /**
-     * Opens the store of an initialized {@code dataDirectory}, which also holds the environment's storage.
-     *
-     * @param announcementSources groups of nodes outside the operator, each of which knows its newest announcement
-     */
+    /** Opens the store of an initialized {@code dataDirectory}, which also holds the environment's storage. */
     public RatisShardMapStore(
             Environment environment,
             NetworkId networkId,
             NodeEntry node,
             Path dataDirectory,
             RaftSettings settings,
-            List<List<Endpoint>> announcementSources) {
+            GrowthWitnesses witnesses) {
         this.environment = environment;
         this.networkId = networkId;
         identity = PeerIdentity.load(environment.getStorage(), networkId);
@@ -79,16 +75,16 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
         lineage = new Lineage(environment, identity);
         synchronizer = new PeerSynchronizer(environment, register, lineage, settings.voterTimeout());
         ShardMap firstMap = identity.genesisMap();
+        List<Endpoint> firstNodes = firstMap == null
+                ? List.of()
+                : firstMap.nodes().stream().map(NodeEntry::endpoint).toList();
+        boolean isOriginalLineage = identity.lineageId() == Lineage.ORIGINAL_ID;
         // After a total loss, the announcement may name machines that no longer exist.
-        soleVoterCheck = firstMap != null
-                        && identity.lineageId() != Lineage.ORIGINAL_ID
-                        && firstMap.nodes().size() > 1
-                ? new SoleVoterCheck(
-                        environment,
-                        node.endpoint(),
-                        List.of(),
-                        firstMap.nodes().stream().map(NodeEntry::endpoint).toList())
-                : new SoleVoterCheck(environment, node.endpoint(), announcementSources, List.of());
+        soleVoterCheck = !isOriginalLineage && firstNodes.size() > 1
+                ? new SoleVoterCheck(environment, node.endpoint(), GrowthWitnesses.NONE, firstNodes, false)
+                : new SoleVoterCheck(environment, node.endpoint(), witnesses, List.of(), isOriginalLineage);
+        growthReporter = new GrowthReporter(
+                environment, node.endpoint().organization(), firstNodes.size() > 1 ? GrowthWitnesses.NONE : witnesses);
     }
 
     /** Prepares a node of a new operator. Its first four nodes are the voters, and all get the same map. */
@@ -235,9 +231,16 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
      * the leader's own disk stalls.
      */
     private void probeLog() {
-        if (pendingProbeTickCount++ == 0) {
-            register.propose(Value.EMPTY, _ -> pendingProbeTickCount = 0);
-        } else if (pendingProbeTickCount > MAX_PROBE_TICKS) {
+        if (stallDetector.countTick()) {
+            boolean hasGrown = register.listVoters().size() > 1;
+            register.propose(Value.EMPTY, result -> {
+                stallDetector.finishProbe(result instanceof CallResult.Success);
+                // The entry follows the change of the voters in the log, so that is committed too.
+                if (hasGrown && result instanceof CallResult.Success) {
+                    growthReporter.sendDueReports();
+                }
+            });
+        } else if (stallDetector.isStalled()) {
             findSuccessor()
                     .ifPresent(successor -> register.transferLeadership(
                             successor,

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.GrowthReport;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -22,7 +23,8 @@ import org.signonce.runtime.rpc.Endpoint;
 /**
  * Decides whether a node that starts as the only voter of the shard map may use that map. Its disk may be a backup from
  * before the operator grew, and then nothing on it names the other nodes. They are announced before they are added, so
- * the node reads the announcement elsewhere, and asks each node in it how many voters its log names.
+ * the node reads the announcement elsewhere, and asks each node in it how many voters its log names. It also asks
+ * for the report of a {@link GrowthReporter}.
  */
 final class SoleVoterCheck {
     /** Returns the number of voters in the node's Raft log. */
@@ -37,20 +39,31 @@ final class SoleVoterCheck {
 
     private final Environment environment;
     private final Endpoint self;
-    private final List<List<Endpoint>> announcementSources;
+    private final GrowthWitnesses witnesses;
+    private final boolean isOriginalLineage;
+    private final Set<Endpoint> askedWitnesses = new HashSet<>();
     private final Set<Endpoint> answeredNodes = new HashSet<>();
     private List<Endpoint> nodes;
     private long serial;
     private long maxVoterCount;
+    private boolean isGrowthReported;
     private boolean hasPassed;
 
-    /** All nodes of any one of {@code announcementSources} together know the newest announcement, which replaces {@code nodes}. */
+    /**
+     * @param nodes are replaced by those of the newest announcement that {@code witnesses} know
+     * @param isOriginalLineage false after a total loss, when a reported growth may be that of the lost map
+     */
     SoleVoterCheck(
-            Environment environment, Endpoint self, List<List<Endpoint>> announcementSources, List<Endpoint> nodes) {
+            Environment environment,
+            Endpoint self,
+            GrowthWitnesses witnesses,
+            List<Endpoint> nodes,
+            boolean isOriginalLineage) {
         this.environment = environment;
         this.self = self;
-        this.announcementSources = announcementSources;
+        this.witnesses = witnesses;
         this.nodes = nodes;
+        this.isOriginalLineage = isOriginalLineage;
     }
 
     /** Returns why the node must not use its map, or null. */
@@ -59,12 +72,11 @@ final class SoleVoterCheck {
         if (hasPassed) {
             return null;
         }
-        if (!announcementSources.isEmpty() && announcementSources.stream().noneMatch(answeredNodes::containsAll)) {
+        if (!haveWitnessesAnswered()) {
             return "this node is the only voter of the shard map, and waits for the ledger or a gateway group to confirm that its operator has no other nodes";
         }
-        if (maxVoterCount > 1) {
-            return "this disk names one voter of the shard map, but another node names %d, so it is an old copy. Once 'signonce node list' shows a leader, stop this node, empty its data directory and run 'signonce init'"
-                    .formatted(maxVoterCount);
+        if (maxVoterCount > 1 || (isGrowthReported && isOriginalLineage)) {
+            return "this disk names one voter of the shard map, but the operator has more, so it is an old copy. Once 'signonce node list' shows a leader, stop this node, empty its data directory and run 'signonce init'";
         }
         List<Endpoint> silentPeers = listSilentPeers();
         hasPassed = silentPeers.isEmpty();
@@ -76,11 +88,48 @@ final class SoleVoterCheck {
 
     /** Asks the nodes that have not answered. */
     void pollNodes() {
-        announcementSources.stream()
-                .flatMap(List::stream)
-                .filter(source -> !answeredNodes.contains(source))
-                .forEach(this::fetchAnnouncement);
+        pollWitnesses(witnesses.ledgerNodes());
+        if (isLedgerUnreachable()) {
+            pollWitnesses(witnesses.listGateways());
+        }
         listSilentPeers().forEach(this::fetchVoterCount);
+    }
+
+    private boolean haveWitnessesAnswered() {
+        return isLedgerUnreachable()
+                ? witnesses.gatewayGroups().stream().anyMatch(answeredNodes::containsAll)
+                : askedWitnesses.containsAll(witnesses.ledgerNodes());
+    }
+
+    private boolean isLedgerUnreachable() {
+        return !witnesses.ledgerNodes().isEmpty()
+                && witnesses.ledgerNodes().stream()
+                        .allMatch(node -> askedWitnesses.contains(node) && !answeredNodes.contains(node));
+    }
+
+    private void pollWitnesses(List<Endpoint> sources) {
+        sources.stream().filter(source -> !answeredNodes.contains(source)).forEach(this::fetchGrowth);
+    }
+
+    /** A gateway of an earlier release does not count, because it answers without having reached the ledger. */
+    private void fetchGrowth(Endpoint source) {
+        var query = new GrowthReport(self.organization(), false);
+        environment.getNetwork().call(source, AccessMethods.EXCHANGE_GROWTH, query, CALL_TIMEOUT, result -> {
+            if (result instanceof CallResult.Success<Boolean>(Boolean hasGrown)) {
+                isGrowthReported |= hasGrown;
+                fetchAnnouncement(source);
+            } else if (witnesses.ledgerNodes().contains(source) && LedgerPolling.isAnswer(result)) {
+                fetchAnnouncement(source);
+            } else {
+                finishQuery(source);
+            }
+        });
+    }
+
+    private void finishQuery(Endpoint source) {
+        if (askedWitnesses.add(source) && witnesses.ledgerNodes().contains(source) && isLedgerUnreachable()) {
+            pollWitnesses(witnesses.listGateways());
+        }
     }
 
     private List<Endpoint> listSilentPeers() {
@@ -104,6 +153,7 @@ final class SoleVoterCheck {
             if (LedgerPolling.isAnswer(result)) {
                 answeredNodes.add(source);
             }
+            finishQuery(source);
         });
     }
 

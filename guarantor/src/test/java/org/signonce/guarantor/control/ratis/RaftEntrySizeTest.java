@@ -1,12 +1,11 @@
 package org.signonce.guarantor.control.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,27 +15,33 @@ import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.protocol.api.guarantor.RoutingTable;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Network;
 
 class RaftEntrySizeTest {
-    @Test
-    void mapWithTheMostShardsAndLongestNodeIdsFitsOneEntry(@TempDir Path dataDirectory) {
-        List<NodeEntry> nodes = Stream.of("a", "b", "c")
-                .map(name -> new NodeEntry(name.repeat(128), new Endpoint("operator", name, 7000), false))
+    static ShardMap createLargestMap() {
+        List<NodeEntry> nodes = IntStream.range(0, RoutingTable.MAX_NODES)
+                .mapToObj(index -> new NodeEntry(
+                        "%0128d".formatted(index), new Endpoint("operator", "%0250d".formatted(index), 7000), false))
                 .toList();
-        List<Member> members =
-                nodes.stream().map(node -> new Member(node.nodeId(), 1)).toList();
+        List<Member> members = nodes.stream()
+                .limit(ShardConfiguration.MAX_MEMBERS)
+                .map(node -> new Member(node.nodeId(), Long.MAX_VALUE))
+                .toList();
         List<ShardConfiguration> shards =
                 ShardMap.createGenesis(nodes, List.of(0), RoutingTable.MAX_SHARDS).shards().stream()
-                        .map(shard -> new ShardConfiguration(shard.range(), 1, members, 0))
+                        .map(shard -> new ShardConfiguration(shard.range(), Long.MAX_VALUE, members, Integer.MAX_VALUE))
                         .toList();
 
-        int mapBytes = new ShardMap(1, nodes, shards).encode().length;
+        return new ShardMap(Long.MAX_VALUE, nodes, shards);
+    }
+
+    @Test
+    void mapWithTheMostShardsAndLongestNodeIdsFitsOneEntry(@TempDir Path dataDirectory) {
+        int mapBytes = createLargestMap().encode().length;
 
         int maxEntryBytes = RaftServerConfigKeys.Log.Appender.bufferByteLimit(
                         RaftSettings.DEFAULT.toProperties(new RaftDirectory(dataDirectory, new UUID(0, 0))))
                 .getSizeInt();
-        expectFailure(
-                "a very large shard map exceeds one Raft entry",
-                () -> assertThat(mapBytes).isLessThan(maxEntryBytes));
+        assertThat(maxEntryBytes).isStrictlyBetween(mapBytes, Network.MAX_MESSAGE_BYTES);
     }
 }

@@ -66,6 +66,25 @@ class StoredShardMapTest {
         checkArchive(archive);
     }
 
+    @Test
+    void storesAndReopensTheLargestMap() throws Exception {
+        ShardMap largest = RaftEntrySizeTest.createLargestMap();
+        try (ProductionEnvironment environment = createEnvironment(directory)) {
+            environment.runOnLoop(() -> RatisShardMapStore.initializeGenesis(
+                    environment.getStorage(), GENESIS.withAllShardsLost(largest.version() - 1)));
+            try (RatisShardMapStore store = startStore(environment, directory)) {
+                while (readMap(environment, store).version() < largest.version()) {
+                    environment.<CallResult<Boolean>>await(callback -> store.compareAndSet(largest, callback));
+                }
+            }
+        }
+
+        try (ProductionEnvironment environment = createEnvironment(directory);
+                RatisShardMapStore store = startStore(environment, directory)) {
+            assertThat(readMap(environment, store).version()).isEqualTo(largest.version());
+        }
+    }
+
     private void checkArchive(Path archive) throws Exception {
         Path dataDirectory = directory.resolve("read");
         try (FileSystem files = FileSystems.newFileSystem(archive)) {
@@ -86,7 +105,8 @@ class StoredShardMapTest {
 
     private static RatisShardMapStore startStore(ProductionEnvironment environment, Path dataDirectory) {
         return environment.callOnLoop(() -> {
-            var store = new RatisShardMapStore(environment, NETWORK_ID, NODE, dataDirectory, SETTINGS, List.of());
+            var store = new RatisShardMapStore(
+                    environment, NETWORK_ID, NODE, dataDirectory, SETTINGS, GrowthWitnesses.NONE);
             store.start();
             return store;
         });
