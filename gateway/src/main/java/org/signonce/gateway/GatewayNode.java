@@ -38,6 +38,7 @@ import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
+import org.signonce.runtime.access.AnnouncementRelay;
 import org.signonce.runtime.access.AnnouncementReplica;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.disk.StorageScrubber;
@@ -122,6 +123,7 @@ public final class GatewayNode implements Node {
                         peers,
                         config.minQuorumOverlap()));
         new AnnouncementReplica(environment, directory, receiver.getAnnouncements()).start();
+        AnnouncementRelay.start(environment, directory, self, receiver.getAnnouncements());
         LedgerClient ledger = createLedgerClient(environment, Duration.ZERO);
         Authorizer authorizer = new Authorizer(tokens);
         AdmissionControl admission = new AdmissionControl(environment, config);

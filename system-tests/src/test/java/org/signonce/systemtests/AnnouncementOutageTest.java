@@ -7,7 +7,9 @@ import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cluster.Deployment;
@@ -40,7 +42,7 @@ class AnnouncementOutageTest {
     private final LocalCluster cluster = CLUSTER.getCluster();
 
     @Test
-    void growthAndRevocationsReachTheNodesThatReplaceTheLedger() throws Exception {
+    void growthAndRevocationsAreKnownWithoutTheLedger() throws Exception {
         growOnceAGatewayConfirms();
         CLUSTER.runCommand("node", "add").requireSuccess();
         revokeName("early", ClusterExtension.TIMEOUT);
@@ -62,17 +64,17 @@ class AnnouncementOutageTest {
 
     /** A group that runs without the announcement would tell the restored first node that it is the only one. */
     private void growOnceAGatewayConfirms() throws Exception {
-        List<NodeSpec> gateways = CLUSTER.getDeployment().listNodes(Role.GATEWAY);
-        for (NodeSpec gateway : gateways) {
-            cluster.pauseNode(gateway);
-        }
+        cluster.killNodes(CLUSTER.getDeployment().listNodes(Role.GATEWAY));
         NodeSpec first = CLUSTER.getDeployment().getNode("operator-0-0");
-        try (var admin = new OperatorAdmin(loadDeployment(), OPERATOR, Duration.ofSeconds(8), _ -> {})) {
-            assertThatThrownBy(() -> admin.addNode(first)).hasMessageContaining("one gateway of each group");
+        Consumer<String> cancelWhenWaiting = progress -> {
+            if (progress.contains("one gateway of each group")) {
+                throw new CancellationException();
+            }
+        };
+        try (var admin = new OperatorAdmin(loadDeployment(), OPERATOR, ClusterExtension.TIMEOUT, cancelWhenWaiting)) {
+            assertThatThrownBy(() -> admin.addNode(first)).isInstanceOf(CancellationException.class);
         }
-        for (NodeSpec gateway : gateways) {
-            cluster.resumeNode(gateway);
-        }
+        cluster.startAll(_ -> {});
         CLUSTER.runCommand("node", "add").requireSuccess();
     }
 

@@ -18,6 +18,7 @@ import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,7 @@ final class PeerSynchronizer {
             Codec.of(Response::readFrom));
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerSynchronizer.class);
+    private static final EncodedRequest<Response> EMPTY_REQUEST = EncodedRequest.of(SYNCHRONIZE, new Request(null));
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     private static final class NodeState {
@@ -75,6 +77,7 @@ final class PeerSynchronizer {
     private final Duration voterTimeout;
     private final Map<String, NodeState> nodes = new TreeMap<>();
     private @Nullable ShardMap map;
+    private EncodedRequest<Response> mapRequest = EMPTY_REQUEST;
     private boolean changePending;
 
     PeerSynchronizer(Environment environment, RaftRegister register, Lineage lineage, Duration voterTimeout) {
@@ -90,6 +93,9 @@ final class PeerSynchronizer {
     }
 
     void publishMap(ShardMap committed) {
+        if (map == null || map.version() != committed.version()) {
+            mapRequest = EncodedRequest.of(SYNCHRONIZE, new Request(committed));
+        }
         map = committed;
         nodes.keySet()
                 .retainAll(committed.nodes().stream().map(NodeEntry::nodeId).toList());
@@ -153,8 +159,8 @@ final class PeerSynchronizer {
 
     private void sendMap(NodeEntry node, NodeState state, ShardMap committed) {
         boolean isCurrent = state.lastResponse != null && state.lastResponse.mapVersion() >= committed.version();
-        var request = new Request(isCurrent ? null : committed);
-        environment.getNetwork().call(node.endpoint(), SYNCHRONIZE, request, CALL_TIMEOUT, result -> {
+        EncodedRequest<Response> request = isCurrent ? EMPTY_REQUEST : mapRequest;
+        environment.getNetwork().call(node.endpoint(), request, CALL_TIMEOUT, result -> {
             state.callPending = false;
             state.lastResponse = null;
             if (result instanceof CallResult.Success<Response>(Response response)

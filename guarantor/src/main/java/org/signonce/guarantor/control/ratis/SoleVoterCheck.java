@@ -75,10 +75,11 @@ final class SoleVoterCheck {
         if (!haveWitnessesAnswered()) {
             return "this node is the only voter of the shard map, and waits for the ledger or a gateway group to confirm that its operator has no other nodes";
         }
-        if (maxVoterCount > 1 || (isGrowthReported && isOriginalLineage)) {
+        List<Endpoint> silentPeers = listSilentPeers();
+        if (maxVoterCount > 1 || (silentPeers.isEmpty() && isGrowthReported && isOriginalLineage)) {
             return "this disk names one voter of the shard map, but the operator has more, so it is an old copy. Once 'signonce node list' shows a leader, stop this node, empty its data directory and run 'signonce init'";
         }
-        List<Endpoint> silentPeers = listSilentPeers();
+
         hasPassed = silentPeers.isEmpty();
         return hasPassed
                 ? null

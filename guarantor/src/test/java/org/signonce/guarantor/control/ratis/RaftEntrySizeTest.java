@@ -18,10 +18,10 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Network;
 
 class RaftEntrySizeTest {
-    static ShardMap createLargestMap() {
+    static ShardMap createLargestMap(String host) {
         List<NodeEntry> nodes = IntStream.range(0, RoutingTable.MAX_NODES)
-                .mapToObj(index -> new NodeEntry(
-                        "%0128d".formatted(index), new Endpoint("operator", "%0250d".formatted(index), 7000), false))
+                .mapToObj(index ->
+                        new NodeEntry("%0128d".formatted(index), new Endpoint("operator", host, 7000 + index), false))
                 .toList();
         List<Member> members = nodes.stream()
                 .limit(ShardConfiguration.MAX_MEMBERS)
@@ -37,7 +37,7 @@ class RaftEntrySizeTest {
 
     @Test
     void mapWithTheMostShardsAndLongestNodeIdsFitsOneEntry(@TempDir Path dataDirectory) {
-        int mapBytes = createLargestMap().encode().length;
+        int mapBytes = createLargestMap("h".repeat(250)).encode().length;
 
         int maxEntryBytes = RaftServerConfigKeys.Log.Appender.bufferByteLimit(
                         RaftSettings.DEFAULT.toProperties(new RaftDirectory(dataDirectory, new UUID(0, 0))))

@@ -68,14 +68,16 @@ class StoredShardMapTest {
 
     @Test
     void storesAndReopensTheLargestMap() throws Exception {
-        ShardMap largest = RaftEntrySizeTest.createLargestMap();
+        ShardMap largest = RaftEntrySizeTest.createLargestMap(NODE.endpoint().host());
         try (ProductionEnvironment environment = createEnvironment(directory)) {
             environment.runOnLoop(() -> RatisShardMapStore.initializeGenesis(
                     environment.getStorage(), GENESIS.withAllShardsLost(largest.version() - 1)));
             try (RatisShardMapStore store = startStore(environment, directory)) {
-                while (readMap(environment, store).version() < largest.version()) {
-                    environment.<CallResult<Boolean>>await(callback -> store.compareAndSet(largest, callback));
-                }
+                readMap(environment, store);
+                assertThat(environment
+                                .<CallResult<Boolean>>await(callback -> store.compareAndSet(largest, callback))
+                                .getOrThrow())
+                        .isTrue();
             }
         }
 
