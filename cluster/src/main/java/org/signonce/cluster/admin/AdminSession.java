@@ -70,7 +70,7 @@ public final class AdminSession implements AutoCloseable {
                                         .trustOrganization(new OrganizationTrust(organization, 0, "", names));
                             }
                         },
-                        environment::execute);
+                        environment);
     }
 
     <Q, R> CallResult<R> callNode(Endpoint node, Method<Q, R> method, Q request) {
