@@ -186,6 +186,7 @@ class BondCommandTest {
     void operatorLeavesWithItsBondOnceItsLiabilityHasEnded() throws Exception {
         JoinedOperator beta = JoinedOperator.generateFiles(CLUSTER, "beta");
         CLUSTER.runCommand("operator", "register", beta.getPublicFile()).requireSuccess();
+        assertRefused("underbonded", "beta has 0", "operator", "retire", "operator-3", "--successor", "beta");
         Path keyFile = beta.postBond();
         assertThat(CLUSTER.runCommand("operator", "retire", "operator-3").stderr())
                 .contains("pass --successor");

@@ -32,6 +32,7 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.config.Json;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -106,7 +107,7 @@ class ConsoleTest {
     @Test
     void servesDataOnlyToAuthenticatedGetRequestsOnLoopback() throws Exception {
         URI url = URI.create(getConsoleUrl());
-        String token = url.getFragment().substring("token=".length());
+        String token = getToken(url);
         assertThat(url.getHost()).isEqualTo("127.0.0.1");
         assertThat(sendRequest(url, "GET", "/api/snapshot", token)).isEqualTo(200);
         assertThat(sendRequest(url, "GET", "/api/snapshot", token + "0")).isEqualTo(401);
@@ -117,18 +118,48 @@ class ConsoleTest {
         assertThat(sendRequest(url, "GET", "/ConsoleServer.class", token)).isEqualTo(404);
     }
 
+    @Test
+    void followsAnOperatorThatReplacesItsAuthority() throws Exception {
+        URI url = URI.create(getConsoleUrl());
+        ClusterExtension.waitUntil("the console shows the shards", () -> countShards(url) > 0);
+
+        CLUSTER.runCommand("certificate", "replace-ca").requireSuccess();
+
+        CLUSTER.runCommand("shard", "split", "0").requireSuccess();
+        int shardCount = CLUSTER.runCommand("shard", "list", "--output=json")
+                .requireSuccess()
+                .parseStdout()
+                .get("shards")
+                .size();
+        ClusterExtension.waitUntil("the console shows the split", () -> countShards(url) == shardCount);
+    }
+
+    private static int countShards(URI url) throws Exception {
+        String body = fetchResponse(url, "GET", "/api/snapshot", getToken(url)).body();
+        return Json.getMapper().readTree(body).at("/operators/0/shards").size();
+    }
+
+    private static String getToken(URI url) {
+        return url.getFragment().substring("token=".length());
+    }
+
     private static String getConsoleUrl() {
         String stderr = CLUSTER.runCommand("cluster", "up").requireSuccess().stderr();
         return stderr.substring(stderr.indexOf("http://")).strip();
     }
 
     private static int sendRequest(URI url, String method, String path, String token) throws Exception {
+        return fetchResponse(url, method, path, token).statusCode();
+    }
+
+    private static HttpResponse<String> fetchResponse(URI url, String method, String path, String token)
+            throws Exception {
         HttpRequest request = HttpRequest.newBuilder(url.resolve(path))
                 .header("Authorization", "Bearer " + token)
                 .method(method, HttpRequest.BodyPublishers.noBody())
                 .build();
         try (HttpClient client = HttpClient.newHttpClient()) {
-            return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
         }
     }
 

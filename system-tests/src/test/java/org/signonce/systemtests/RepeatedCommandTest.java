@@ -17,6 +17,8 @@ import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.TokenFiles;
+import org.signonce.cluster.admin.AdminSession;
+import org.signonce.cluster.admin.OperatorAnnouncer;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -221,6 +223,17 @@ class RepeatedCommandTest {
                         .parseStdout()
                         .findValuesAsText("state"))
                 .containsOnlyOnce("revoked");
+    }
+
+    /** Otherwise the repetitions during a ledger outage use up the gap in serials that the ledger accepts. */
+    @Test
+    void unchangedAnnouncementKeepsItsSerial() throws Exception {
+        try (var session = new AdminSession(CLUSTER.getDeployment(), "operator-0", ClusterExtension.TIMEOUT, _ -> {})) {
+            long serial = new OperatorAnnouncer(session).publishAnnouncement().serial();
+
+            assertThat(new OperatorAnnouncer(session).publishAnnouncement().serial())
+                    .isEqualTo(serial);
+        }
     }
 
     @Test

@@ -50,32 +50,37 @@ final class RetireOperatorCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         SigningKey issuerKey = options.readIssuerKey();
         try (RegistryClient registry = options.connect()) {
-            Map<PublicKey, String> names = registry.fetchOperatorNames();
-            PublicKey operator = RegistryClient.findOperatorKey(names, name);
-            PublicKey successor = successorName == null ? null : RegistryClient.findOperatorKey(names, successorName);
-            List<Integer> committeeIds =
-                    BondView.fetch(registry, name, operator).unretiredCommitteeIds();
-            Registry current = registry.fetchRegistry();
-            // Every successor is checked before the first change.
-            List<Committee> plans = current.committees().stream()
-                    .filter(committee -> committeeIds.contains(committee.id()))
-                    .map(committee -> planSuccessor(current, committee, operator, successor))
-                    .toList();
-            var text = new StringBuilder();
-            for (Committee plan : plans) {
-                Committee next =
-                        findOrRegisterCommittee(registry, plan.operators(), CommitteeQuorum.of(plan), issuerKey);
-                registry.applyOperation(new Operation.RetireCommittee(plan.id()), issuerKey);
-                text.append("Replaced committee %d by %d, %s.%n"
-                        .formatted(
-                                plan.id(), next.id(), CommitteeQuorum.of(next).describeTolerance()));
-            }
-            BondView bond = BondView.fetch(registry, name, operator);
-            options.output.printResult(
-                    Map.of("retired_committee_ids", committeeIds, "bond", bond),
-                    text + "%s can leave %s.".formatted(name, bond.describeRelease()));
+            options.runOnce(
+                    null,
+                    List.of("operator retire", name),
+                    retry -> replaceCommittees(registry, issuerKey, retry.getNonce()));
         }
         return ExitCode.OK;
+    }
+
+    private void replaceCommittees(RegistryClient registry, SigningKey issuerKey, long nonce) {
+        Map<PublicKey, String> names = registry.fetchOperatorNames();
+        PublicKey operator = RegistryClient.findOperatorKey(names, name);
+        PublicKey successor = successorName == null ? null : RegistryClient.findOperatorKey(names, successorName);
+        List<Integer> committeeIds = BondView.fetch(registry, name, operator).unretiredCommitteeIds();
+        Registry current = registry.fetchRegistry();
+        // Every successor is checked before the first change.
+        List<Committee> plans = current.committees().stream()
+                .filter(committee -> committeeIds.contains(committee.id()))
+                .map(committee -> planSuccessor(current, committee, operator, successor))
+                .toList();
+        var text = new StringBuilder();
+        for (Committee plan : plans) {
+            Committee next =
+                    findOrRegisterCommittee(registry, plan.operators(), CommitteeQuorum.of(plan), nonce, issuerKey);
+            registry.applyOperation(new Operation.RetireCommittee(plan.id()), issuerKey);
+            text.append("Replaced committee %d by %d, %s.%n"
+                    .formatted(plan.id(), next.id(), CommitteeQuorum.of(next).describeTolerance()));
+        }
+        BondView bond = BondView.fetch(registry, name, operator);
+        options.output.printResult(
+                Map.of("retired_committee_ids", committeeIds, "bond", bond),
+                text + "%s can leave %s.".formatted(name, bond.describeRelease()));
     }
 
     /** Returns the successor's terms under the ID of {@code committee}. */
@@ -106,7 +111,11 @@ final class RetireOperatorCommand implements Callable<Integer> {
 
     /** An open committee with these terms may be from an interrupted run. */
     private static Committee findOrRegisterCommittee(
-            RegistryClient registry, List<PublicKey> members, CommitteeQuorum quorum, SigningKey issuerKey) {
+            RegistryClient registry,
+            List<PublicKey> members,
+            CommitteeQuorum quorum,
+            long nonce,
+            SigningKey issuerKey) {
         List<Committee> committees = registry.fetchRegistry().committees();
         NetworkPolicy policy = registry.fetchPolicy();
         for (Committee committee : committees) {
@@ -118,7 +127,7 @@ final class RetireOperatorCommand implements Callable<Integer> {
         }
         var next = new Committee(
                 committees.stream().mapToInt(Committee::id).max().orElseThrow() + 1, members, quorum.threshold());
-        CommitteeCommand.submitRegistration(registry, next, /* nonce= */ next.id(), issuerKey);
+        CommitteeCommand.submitRegistration(registry, next, nonce, issuerKey);
         return next;
     }
 }

@@ -43,8 +43,10 @@ public final class OperatorAnnouncer {
     private final AdminSession session;
     private final SigningKey votingKey;
     private final Set<String> revokedNames = new TreeSet<>();
+    private final List<Optional<OperatorAnnouncement>> ledgerAnswers;
     private long serial;
     private boolean isPublished;
+    private Set<String> announcedRevocations = Set.of();
     private @Nullable OperatorRecord announced;
 
     /**
@@ -54,7 +56,7 @@ public final class OperatorAnnouncer {
     public OperatorAnnouncer(AdminSession session) {
         this.session = session;
         votingKey = session.keys.readSigningKey();
-        List<Optional<OperatorAnnouncement>> ledgerAnswers = listAnswers(session.directory.listLedgerNodes());
+        ledgerAnswers = listAnswers(session.directory.listLedgerNodes());
         adoptNewest(ledgerAnswers);
         List<Optional<OperatorAnnouncement>> nodeAnswers = listAnswers(listOwnNodes());
         int requiredCount = Math.min(2, listOwnNodes().size());
@@ -85,6 +87,7 @@ public final class OperatorAnnouncer {
                 .ifPresent(newest -> {
                     serial = newest.serial();
                     announced = newest.operator();
+                    announcedRevocations = Set.copyOf(newest.revokedNames());
                     revokedNames.addAll(newest.revokedNames());
                 });
     }
@@ -108,8 +111,12 @@ public final class OperatorAnnouncer {
     /** Returns once every ledger node has stored a new announcement, and every reachable node and gateway uses it. */
     public OperatorAnnouncement publishAnnouncement() throws InterruptedException {
         requireCurrentDirectory();
+        if (needsNewSerial()) {
+            advanceSerial();
+        }
         OperatorAnnouncement announcement = signAnnouncement();
         announced = announcement.operator();
+        announcedRevocations = getRevokedNames();
         session.reportProgress("Announcing the addresses and certificates of %s; that takes about %d s"
                 .formatted(session.organization, PROPAGATION_DELAY.toSeconds()));
         // The operator's nodes come first, so that a revocation protects them even while the ledger is down.
@@ -156,19 +163,39 @@ public final class OperatorAnnouncer {
     /** The operator's nodes do not answer a new CA, and may hold announcements that the ledger never stored. */
     OperatorAnnouncement signResetAnnouncement() {
         serial = Serials.skipUnstoredSerials(serial);
+        advanceSerial();
         return signAnnouncement();
     }
 
-    private OperatorAnnouncement signAnnouncement() {
+    /** A repetition keeps its serial, because the ledger accepts only a bounded gap after an outage. */
+    private boolean needsNewSerial() {
+        return !createOperatorRecord().equals(announced)
+                || !revokedNames.equals(announcedRevocations)
+                || ledgerAnswers.stream()
+                        .flatMap(Optional::stream)
+                        .anyMatch(stored -> Serials.isConcurrent(stored.serial(), serial));
+    }
+
+    private void advanceSerial() {
+        serial = Serials.computeNextSerial(serial, session.environment.getWallMillis());
+    }
+
+    private OperatorRecord createOperatorRecord() {
         List<String> addresses = listOwnNodes().stream()
                 .map(Endpoint::toAddress)
                 .limit(OperatorRecord.MAX_SEEDS)
                 .toList();
-        var operator = new OperatorRecord(
+        return new OperatorRecord(
                 votingKey.getPublicKey(), session.organization, session.keys.readCaCertificates(), addresses);
-        serial = Serials.computeNextSerial(serial, session.environment.getWallMillis());
+    }
+
+    private OperatorAnnouncement signAnnouncement() {
         return OperatorAnnouncement.sign(
-                session.directory.parameters().networkId(), serial, operator, List.copyOf(revokedNames), votingKey);
+                session.directory.parameters().networkId(),
+                serial,
+                createOperatorRecord(),
+                List.copyOf(revokedNames),
+                votingKey);
     }
 
     /** Also requires that the network trusts the CA that issues this directory's certificates. */

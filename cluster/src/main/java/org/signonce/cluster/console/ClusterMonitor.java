@@ -35,6 +35,7 @@ import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallFailedException;
 
 /** Queries the cluster, at most once per interval for any number of pages, and records its incidents. Thread-safe. */
 final class ClusterMonitor implements AutoCloseable {
@@ -61,7 +62,7 @@ final class ClusterMonitor implements AutoCloseable {
     private final DoubleSpendCounter doubleSpends = new DoubleSpendCounter();
     private final OperationHistory operationHistory = new OperationHistory();
     private final IncidentLog incidents;
-    private Deployment deployment;
+    private volatile Deployment deployment;
     private volatile Feed feed = new Feed(0, List.of());
     private @Nullable Snapshot snapshot;
     private long sampledNanos;
@@ -150,7 +151,7 @@ final class ClusterMonitor implements AutoCloseable {
         }
         for (String name : deployment.listOperatorNames()) {
             if (isForPage || isSuspect(name)) {
-                pollers.add(operatorPollers.computeIfAbsent(name, this::createOperatorPoller));
+                pollers.add(operatorPollers.computeIfAbsent(name, _ -> new Poller<>(() -> fetchOperatorStatus(name))));
             }
         }
         CompletableFuture.allOf(pollers.stream().map(Poller::startQuery).toArray(CompletableFuture<?>[]::new))
@@ -175,11 +176,17 @@ final class ClusterMonitor implements AutoCloseable {
         return reason == null ? READY : "not ready (%s)".formatted(reason);
     }
 
-    private Poller<OperatorStatus> createOperatorPoller(String name) {
-        Deployment current = deployment;
-        return new Poller<>(
-                () -> admins.computeIfAbsent(name, _ -> new OperatorAdmin(current, name, CONTROLLER_TIMEOUT, _ -> {}))
-                        .describeOperator());
+    /** After a failure, the next query uses the certificates and nodes that the cluster directory has then. */
+    private OperatorStatus fetchOperatorStatus(String name) throws InterruptedException {
+        OperatorAdmin admin =
+                admins.computeIfAbsent(name, _ -> new OperatorAdmin(deployment, name, CONTROLLER_TIMEOUT, _ -> {}));
+        try {
+            return admin.describeOperator();
+        } catch (CallFailedException exception) {
+            admins.remove(name);
+            admin.close();
+            throw exception;
+        }
     }
 
     private Poller<GatewayActivity.Interval> createGatewayPoller(NodeSpec node) {

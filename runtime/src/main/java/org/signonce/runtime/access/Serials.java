@@ -24,7 +24,7 @@ public final class Serials {
     }
 
     /** Returns whether the writer of {@code nextSerial} has not read {@code currentSerial}. Commands of 0.3.0 count from 0 in steps of 1. */
-    static boolean isConcurrent(long currentSerial, long nextSerial) {
+    public static boolean isConcurrent(long currentSerial, long nextSerial) {
         return countChanges(nextSerial) > 0
                 && countChanges(nextSerial) <= countChanges(currentSerial)
                 && nextSerial > currentSerial + 1;
