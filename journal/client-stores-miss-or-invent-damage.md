@@ -7,5 +7,3 @@ An independent tester (a model) found these.
 | A Java wallet without its oldest log file paid a request ID again | A lost first segment looked like a freed one | The seal also holds the first needed position, and a segment is freed only after that | `IntentLogTest` |
 | An intact Node.js store never opened again | The table check took five bytes of a value for a block's checksum | It backtracks. Reading the index instead would need a Snappy decoder | `store.test.ts` |
 | A browser terminal reversed an accepted tap, or forgot its reversals | Chromium drops a truncated log's end, and replaces a damaged database | The commits are also counted in the Cache API, at one write each | `wallet-pages-test.js` |
-
-A browser that is short of disk space can still evict a whole origin, with that count. Refusing storage that is not persistent would refuse every new Chromium profile.

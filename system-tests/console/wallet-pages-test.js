@@ -6,6 +6,7 @@ import { chromium } from "playwright-core";
 
 const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
 const SUBMISSION_URL = /\/calls\/400\?/;
+const REVERSAL_URL = /\/calls\/405\?/;
 const [executablePath, walletUrl = "", tillUrl = "", screenshotDirectory = ""] = process.argv.slice(2);
 const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 /** @type {Error[]} */
@@ -252,7 +253,7 @@ async function checkLostStoreIsRefused() {
   const page = await openPage(await createPhone(), tillUrl);
   await page.waitForSelector("main");
   const isPersistent = await page.evaluate(() => navigator.storage.persisted());
-  assert.throws(() => assert.ok(isPersistent), assert.AssertionError, "known issue: a browser may evict a store, and the SDK cannot tell");
+  assert.throws(() => assert.ok(isPersistent), assert.AssertionError, "known issue: a browser may evict a wallet's key and a terminal's outcomes");
   await page.goto(new URL("config.json", tillUrl).href);
   await page.evaluate(async () => {
     for (const { name } of await indexedDB.databases()) {
@@ -264,8 +265,31 @@ async function checkLostStoreIsRefused() {
   await page.context().close();
 }
 
+/** The deletion stands for an eviction, which takes an origin's databases and caches. */
+async function checkEvictedTillReversesFailedTap() {
+  const { page: shopper } = await createFundedWallet();
+  const page = await openPage(await createPhone(), tillUrl);
+  await page.context().route(REVERSAL_URL, (route) => route.abort());
+  await submitForm(page, "#charge", { amount: "3" });
+  await page.context().route(SUBMISSION_URL, (route) => route.abort());
+  await submitForm(shopper, "#enter-invoice", { invoice: String(await page.getAttribute("#invoice-link:visible", "href")) });
+  await submitForm(shopper, "#pay");
+  await submitForm(page, "#enter-payment", { payment: await shopper.locator("#payment-code:visible").inputValue() });
+  await expectText(page, "#status", /^Not paid/);
+
+  await page.goto(new URL("config.json", tillUrl).href);
+  const session = await page.context().newCDPSession(page);
+  await session.send("Storage.clearDataForOrigin", { origin: new URL(tillUrl).origin, storageTypes: "indexeddb,cache_storage" });
+  await page.context().unroute(REVERSAL_URL);
+  await page.context().unroute(SUBMISSION_URL);
+  await Promise.all([page.waitForResponse((response) => REVERSAL_URL.test(response.url()) && response.ok()), page.goto(tillUrl)]);
+  await page.waitForFunction(() => Object.keys(localStorage).every((key) => !key.startsWith("signonce/backup/")));
+  await Promise.all([page.context().close(), shopper.context().close()]);
+}
+
 try {
   await checkLostStoreIsRefused();
+  await checkEvictedTillReversesFailedTap();
   await checkPaymentAndRefund();
   await Promise.all([checkKeyIsNotExtractable(), checkSecondTabIsRefused()]);
   await checkOfflinePaymentAfterReload();

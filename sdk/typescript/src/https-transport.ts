@@ -101,15 +101,15 @@ export class HttpsTransport implements Transport {
     const relayMillis = Math.min(Math.max(1, Math.ceil(timeoutMillis)), MAX_TIMEOUT_MILLIS);
     const query = new URLSearchParams({ node: formatEndpoint(endpoint), timeout_millis: String(relayMillis) });
     const controller = new AbortController();
-    // Without a Content-Type, a browser sends no preflight request.
-    const init = { method: "POST", body: Uint8Array.from(encode(method.request, request)), signal: controller.signal };
+    const requestBody = Uint8Array.from(encode(method.request, request));
     const timer = setTimeout(() => this.#handleSilence(controller, urlIndex), relayMillis + RELAY_MARGIN_MILLIS);
+    if (method.isBackground) timer.unref?.();
     this.#urlIndexByRequest.set(controller, urlIndex);
     try {
-      const response = await fetch(`${baseUrl}/v1/wallet/calls/${method.id}?${query}`, init);
-      const body = new Uint8Array(await response.arrayBuffer());
-      if (response.ok) return decode(method.response, body);
-      throw parseError(response.status, body) ?? new Error(`HTTP status ${response.status}`);
+      const url = `${baseUrl}/v1/wallet/calls/${method.id}?${query}`;
+      const { status, body } = await platform.postBytes(url, requestBody, controller.signal);
+      if (status === 200) return decode(method.response, body);
+      throw parseError(status, body) ?? new Error(`HTTP status ${status}`);
     } catch (error) {
       this.#requireOpen();
       if (!(error instanceof CallError) || error.code === "OVERLOADED") this.#selectGatewayAfter(urlIndex);

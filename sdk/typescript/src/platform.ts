@@ -6,6 +6,13 @@ import type { Transport } from "./transport.js";
 /** Opens the store of the wallet whose key is `publicKey`. */
 export type StoreOpener = (publicKey: Hex, createIfMissing: boolean) => Promise<Store>;
 
+/** A second copy of a few of a store's values, for a platform that may evict the store. It is not durable, so it can be outdated. */
+export interface EvictionBackup {
+  readAll(): Uint8Array[];
+  set(key: string, value: Uint8Array): void;
+  delete(key: string): void;
+}
+
 /**
  * What differs between Node.js and a browser. The import `#platform` selects the implementation. A `location` is a
  * directory in Node.js, and the name of an IndexedDB database in a browser.
@@ -15,11 +22,19 @@ export interface Platform {
   readText(path: string): Promise<string>;
   /** Returns the transport that needs no wallet API. */
   createDirectTransport(): Transport;
+  /** Sends an HTTP request that does not keep the process alive. */
+  postBytes(
+    url: string,
+    body: Uint8Array<ArrayBuffer>,
+    signal: AbortSignal,
+  ): Promise<{ status: number; body: Uint8Array }>;
   openDatabase(location: string, identity: string, createIfMissing: boolean): Promise<Database>;
   /**
    * Stores a wallet's key and creates its store, or fails with the code `EEXIST`. Returns the seed of the key, which is
    * `seed` if that is given. A call after a failed one succeeds.
    */
   createWallet(location: string, seed: Hex | undefined, openStore: StoreOpener): Promise<Hex>;
+  /** Absent where stores are never evicted. */
+  openEvictionBackup?(name: string): EvictionBackup;
   loadSigner(location: string): Promise<Signer>;
 }

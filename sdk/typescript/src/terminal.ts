@@ -1,3 +1,4 @@
+import { platform } from "#platform";
 import { decode, encode, enumeration, fixedHex, type Hex, struct } from "./codec.js";
 import {
   type Credential,
@@ -20,6 +21,7 @@ import {
   sumAmounts,
 } from "./objects.js";
 import { paymentCodec } from "./payment-codec.js";
+import type { EvictionBackup } from "./platform.js";
 import type { RefusalCode } from "./refusals.js";
 import { computeBackoffMillis, Deadline, retryUntil, sleepInBackground } from "./retry.js";
 import { ReversalQueue } from "./reversals.js";
@@ -93,6 +95,8 @@ function findMismatch(invoice: Invoice, { payee, inputs, paymentId }: Spend): Re
  */
 export class Terminal {
   readonly #store: Store;
+  /** Holds only failed taps, so an outdated entry cannot reverse an accepted one. */
+  readonly #backup: EvictionBackup | undefined;
   readonly #clock: UptimeClock;
   readonly #gateways: GatewayClient;
   readonly #credential: Credential;
@@ -109,17 +113,20 @@ export class Terminal {
     readonly terminalId: bigint,
     credential: Credential,
     store: Store,
+    backup: EvictionBackup | undefined,
     clock: UptimeClock,
     gateways: GatewayClient,
   ) {
     this.#credential = credential;
     this.#store = store;
+    this.#backup = backup;
     this.#clock = clock;
     this.#gateways = gateways;
     this.#successors = new SuccessorNonces(gateways.network.networkId, clock);
-    this.#reversals = new ReversalQueue(gateways, credential, (payments) =>
-      store.write(...payments.flatMap((payment) => replaceIntent(payment, "reversed"))),
-    );
+    this.#reversals = new ReversalQueue(gateways, credential, async (payments) => {
+      await store.write(...payments.flatMap((payment) => replaceIntent(payment, "reversed")));
+      for (const { signedSpend } of payments) backup?.delete(signedSpend.spend.paymentId.nonce);
+    });
   }
 
   /** Opens or creates the store at `location`, and resumes its reversals. */
@@ -142,11 +149,18 @@ export class Terminal {
     const store = await Store.open(location, identity, true);
     const oldestNonce = (await store.findFirstKey(OUTCOME_PREFIX)) ?? "0";
     const clock = await UptimeClock.load(store, parseNonceTime(oldestNonce));
-    const terminal = new Terminal(terminalId, credential, store, clock, gateways);
+    const backup = platform.openEvictionBackup?.(`${location}/${identity}`);
+    const terminal = new Terminal(terminalId, credential, store, backup, clock, gateways);
+    await store.write(
+      ...(backup?.readAll() ?? []).map((value) => ({
+        key: INTENT_PREFIX + decode(paymentCodec, value).signedSpend.spend.paymentId.nonce,
+        value,
+      })),
+    );
     const seedsByNonce = await store.readAll(SEEDS_PREFIX, seedsCodec);
     for (const [nonce, payment] of await store.readAll(INTENT_PREFIX, paymentCodec)) {
       const seeds = seedsByNonce.get(nonce);
-      if (seeds === undefined) terminal.#reversals.add(payment);
+      if (seeds === undefined) terminal.#queueReversal(payment);
       else terminal.#undecidedIntents.set(payment, seeds);
     }
     terminal.#resolveUndecidedIntents().catch((error) => {
@@ -244,6 +258,11 @@ export class Terminal {
     return this.#reversals.size + this.#activeTaps.size < MAX_INTENT_COUNT;
   }
 
+  #queueReversal(payment: Payment): void {
+    this.#reversals.add(payment);
+    this.#backup?.set(payment.signedSpend.spend.paymentId.nonce, encode(paymentCodec, payment));
+  }
+
   async #decideTap(
     invoice: Invoice,
     payment: Payment,
@@ -272,7 +291,7 @@ export class Terminal {
     } finally {
       if (outcome?.kind !== "accepted") {
         this.#successors.recordFailure(seeds);
-        this.#reversals.add(payment);
+        this.#queueReversal(payment);
         await this.#store.write({ key: SEEDS_PREFIX + nonce });
       }
     }
@@ -291,7 +310,7 @@ export class Terminal {
         for (const nonce of this.#successors.listSuccessors(seeds))
           wasAccepted ||= await this.#isOnLedger(nonce, askedGateways);
         if (wasAccepted) await this.#store.write(...replaceIntent(payment, "accepted"));
-        else this.#reversals.add(payment);
+        else this.#queueReversal(payment);
         this.#undecidedIntents.delete(payment);
       }),
     );

@@ -1,10 +1,14 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
+import { promisify } from "node:util";
+import { platform } from "#platform";
 import { bytes, encode, struct, u8 } from "../src/codec.js";
 import { computeHash, signatureCodec } from "../src/crypto.js";
 import { HttpsTransport } from "../src/https-transport.js";
 import type { Endpoint } from "../src/transport.js";
-import { expectFailure } from "./expected-failure.js";
 import { NETWORK } from "./fixtures.js";
 import { LEDGER_KEY } from "./vectors.js";
 
@@ -12,12 +16,12 @@ test("a relayed answer is refused if it is changed, replayed or from another par
   const signAnswer = (call: Uint8Array, partition: string, answer: string) =>
     LEDGER_KEY.sign(computeHash(NETWORK.networkId, "access/answer", partition, call, answer));
   const callWith = (sign: (call: Uint8Array) => string) => {
-    context.mock.method(globalThis, "fetch", async (_url: string, { body }: { body: Uint8Array }) => {
+    context.mock.method(platform, "postBytes", async (_url: string, body: Uint8Array) => {
       const answer = encode(struct({ body: bytes, signature: signatureCodec }), {
         body: Uint8Array.of(7),
         signature: sign(body),
       });
-      return new Response(Uint8Array.from(answer));
+      return { status: 200, body: answer };
     });
     const transport = new HttpsTransport(NETWORK, ["https://127.0.0.1"]);
     return transport.call(NETWORK.getRegistryPartition(), { id: 1, request: u8, response: u8 }, 0, 60_000);
@@ -42,11 +46,14 @@ test("a relayed answer is refused if it is changed, replayed or from another par
 
 test("calls leave a gateway that cannot reach their node", async (context) => {
   let cutOffOrigin: string | undefined;
-  context.mock.method(globalThis, "fetch", async (url: string) => {
+  context.mock.method(platform, "postBytes", async (url: string) => {
     cutOffOrigin ??= new URL(url).origin;
     return url.startsWith(cutOffOrigin)
-      ? Response.json({ error: { code: "timeout", message: "the node is silent" } }, { status: 504 })
-      : new Response(Uint8Array.of(7));
+      ? {
+          status: 504,
+          body: Buffer.from(JSON.stringify({ error: { code: "timeout", message: "the node is silent" } })),
+        }
+      : { status: 200, body: Uint8Array.of(7) };
   });
   const transport = new HttpsTransport(NETWORK, ["https://127.0.0.1:1", "https://127.0.0.1:2"]);
   const method = { id: 1, request: u8, response: u8, needsNoAttestation: true };
@@ -58,9 +65,9 @@ test("calls leave a gateway that cannot reach their node", async (context) => {
 
 test("a hedge avoids a silent gateway, and one timeout there ends its other calls", async (context) => {
   let silentOrigin: string | undefined;
-  context.mock.method(globalThis, "fetch", async (url: string, { signal }: { signal: AbortSignal }) => {
+  context.mock.method(platform, "postBytes", async (url: string, _body: Uint8Array, signal: AbortSignal) => {
     silentOrigin ??= new URL(url).origin;
-    if (!url.startsWith(silentOrigin)) return new Response(Uint8Array.of(7));
+    if (!url.startsWith(silentOrigin)) return { status: 200, body: Uint8Array.of(7) };
     return new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
   });
   const transport = new HttpsTransport(NETWORK, ["https://127.0.0.1:1", "https://127.0.0.1:2"]);
@@ -78,21 +85,22 @@ test("a hedge avoids a silent gateway, and one timeout there ends its other call
   assert.equal(await callGateway(first, 300), 7);
 });
 
-test("a relayed background call keeps the process alive", async (context) => {
-  context.mock.method(globalThis, "fetch", async () => new Response(Uint8Array.of(7)));
-  const countTimers = () => process.getActiveResourcesInfo().filter((name) => name === "Timeout").length;
-  const initialCount = countTimers();
-  const method = { id: 1, request: u8, response: u8, needsNoAttestation: true, isBackground: true };
-  const call = new HttpsTransport(NETWORK, ["https://127.0.0.1:1"]).call(
-    NETWORK.getRegistryPartition(),
-    method,
-    0,
-    60_000,
-  );
-  const addedCount = countTimers() - initialCount;
-  await call;
+for (const scheme of ["http", "https"]) {
+  test(`only a relayed call in the foreground keeps the process alive, over ${scheme}`, async (context) => {
+    const silentServer = createServer((socket) => socket.on("error", () => {}).resume());
+    await once(silentServer.listen(0, "127.0.0.1"), "listening");
+    context.after(() => silentServer.close());
+    const program = `
+      import { u8 } from "${new URL("../src/codec.js", import.meta.url)}";
+      import { HttpsTransport } from "${new URL("../src/https-transport.js", import.meta.url)}";
+      const transport = new HttpsTransport({}, ["${scheme}://127.0.0.1:${(silentServer.address() as AddressInfo).port}"]);
+      for (const [isBackground, timeoutMillis] of [[true, 60000], [false, 1]]) {
+        const method = { id: 1, request: u8, response: u8, isBackground };
+        transport.call({}, method, 0, timeoutMillis).catch(({ code }) => console.log(code + " " + isBackground));
+      }`;
 
-  expectFailure("with gatewayUrls, a pending reversal keeps a Node.js process alive", () =>
-    assert.equal(addedCount, 0),
-  );
-});
+    const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program]);
+
+    assert.equal(stdout, "TIMEOUT false\n");
+  });
+}

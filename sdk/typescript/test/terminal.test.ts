@@ -4,6 +4,7 @@ import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { encode } from "../src/codec.js";
+import { KEPT_GATEWAYS } from "../src/gateway-router.js";
 import { Network } from "../src/network.js";
 import { StoreSeal } from "../src/node/store-seal.js";
 import type { Invoice, Payment, ProvenLock } from "../src/objects.js";
@@ -448,4 +449,24 @@ test("a terminal does not guess which of several acquirers issued its API key", 
   const transport = new MockTransport({});
   await assert.rejects(Terminal.open(network, createDirectory(), API_KEY, { transport }), /one of: other, test/);
   await (await Terminal.open(network, createDirectory(), API_KEY, { transport, acquirer: "test" })).close();
+});
+
+test("a reversal reaches a distant gateway if all near ones lack the reversal key", async (context) => {
+  const network = new Network({
+    ...NETWORK_FILE,
+    gateway_groups: [...NETWORK_FILE.gateway_groups, { members: [5, 6, 7].map((port) => `test@127.0.0.1:${port}`) }],
+  });
+  const countGateways = () => new Set(transport.getCalls(REVERSE).map(({ port }) => port)).size;
+  const outdated = Array(KEPT_GATEWAYS).fill({ kind: "refused", code: "reversal_key_unregistered" });
+  const transport: MockTransport = new MockTransport({
+    [SUBMIT]: () => [{ kind: "refused", code: "conflict" }],
+    [REVERSE]: answerInOrder(...outdated, VOIDED),
+  });
+  const terminal = await Terminal.open(network, createDirectory(), API_KEY, { transport, hedgeDelayMillis: 60_000 });
+  context.after(() => terminal.close());
+
+  await submitTap(terminal);
+  await terminal.awaitReversals();
+
+  assert.equal(countGateways(), KEPT_GATEWAYS + 1);
 });

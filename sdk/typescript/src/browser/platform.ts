@@ -4,6 +4,7 @@ import { WebCryptoSigner } from "../signer.js";
 import { createStoreError } from "../store-errors.js";
 import { CacheSeal } from "./cache-seal.js";
 import { acquireLock, connectDatabase, IndexedDatabase } from "./indexed-database.js";
+import { LocalBackup } from "./local-backup.js";
 
 const OWNER_KEY_NAME = "owner";
 
@@ -20,7 +21,15 @@ export const platform: Platform = {
     throw new TypeError("a browser needs the option gatewayUrls");
   },
 
+  async postBytes(url, body, signal) {
+    // Without a Content-Type, a browser sends no preflight request.
+    const response = await fetch(url, { method: "POST", body, signal });
+    return { status: response.status, body: new Uint8Array(await response.arrayBuffer()) };
+  },
+
   openDatabase: (...parameters) => IndexedDatabase.open(...parameters),
+
+  openEvictionBackup: (name) => new LocalBackup(name),
 
   /** The key is stored last, so a store without one that holds only its identity and commit count is the rest of a failed call. */
   async createWallet(name, givenSeed, openStore) {
