@@ -9,9 +9,6 @@ In TypeScript every repetition paid.
 
 **Fix.** `send` requires an ID, and the guess is deleted. Transfers that an earlier release left pending are open spends, and complete as before.
 
-A wallet that is restored from its key still knows no IDs. Java derives the payment ID from the key and the request ID, but `find_payments` serves only payees and
-auditors, so a wallet cannot look it up. That needs an index by owner on the ledger; `WalletRetryTest.restoredWalletRecognizesARequestId` is the expected failure.
-
 **Cost.** Callers must pass an ID.
 
 **Tests.** `WalletRetryTest`, `wallet-retry.test.ts`, `stored-data.test.ts`.

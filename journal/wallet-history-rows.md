@@ -10,4 +10,4 @@
 
 **Cost.** About 150 bytes for each listed payment, and one call for each 64 of them after a return. Payments that 0.3.0 had already pruned get no later refund row.
 
-**Tests.** `wallet-history.test.ts`, `WalletRespendTest.sweepFindsACreditInTransit`.
+**Tests.** `wallet-history.test.ts`, `WalletRespendTest.sweepFindsACreditInTransit`. `WalletHistoryTest` and the TypeScript SDK's `cluster.ts` compare a seeded mix with the ledger.

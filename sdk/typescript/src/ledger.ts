@@ -189,6 +189,9 @@ const operatorRecordCodec = struct({
   seedAddresses: list(string),
 });
 
+const positionCodec = struct({ height: varint, blockIndex: count, eventIndex: count });
+export type Position = ReturnType<typeof positionCodec.read>;
+
 const METHODS = {
   submitOperations: {
     id: 301,
@@ -275,6 +278,11 @@ const METHODS = {
     id: 347,
     request: list(hashCodec, MAX_QUERY_LOCKS),
     response: list(optional(provenLockCodec)),
+  },
+  readTransfers: {
+    id: 358,
+    request: struct({ owner: keyCodec, start: positionCodec }),
+    response: struct({ spends: list(spendCodec), next: positionCodec, hasMore: bool }),
   },
   getRegistry: {
     id: 339,
@@ -476,6 +484,25 @@ export class Ledger {
       provenLocks.push(...answers.filter((answer) => answer !== undefined));
     }
     return provenLocks;
+  }
+
+  /** Returns a page of one partition's paid transfers from `owner` to other keys, oldest first. A ledger that is not upgraded lists none. */
+  readTransfers(partition: Endpoint, owner: Hex, start: Position) {
+    const deadline = new Deadline(this.#timeoutMillis);
+    return retryUntil("the reading of earlier transfers", deadline, () =>
+      this.#transport
+        .call(
+          partition,
+          METHODS.readTransfers,
+          { owner, start },
+          Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS),
+        )
+        .catch((error) => {
+          if (error instanceof CallError && error.code === "UNKNOWN_METHOD")
+            return { spends: [], next: start, hasMore: false };
+          throw error;
+        }),
+    );
   }
 
   async getSpendStatus(spend: Spend) {

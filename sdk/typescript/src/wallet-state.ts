@@ -143,6 +143,8 @@ export class WalletState {
     readonly restoredLocks: Table<boolean>,
     /** Has one entry once the wallet has listed its locks. */
     readonly scans: Table<boolean>,
+    /** Has an entry that is true while the key may have made transfers that this store lacks. */
+    readonly pendingScans: Table<boolean>,
     /** By lock ID, what the wallet locks again after a reclaim that it has queued by itself. */
     readonly relocks: Table<{ amount: bigint; fallbackTimeMillis: bigint }>,
     /** By ID, the new locks into which the user's reclaimed coins move, until their reclaim is queued. */
@@ -174,6 +176,7 @@ export class WalletState {
       await Table.load(store, "request/", prefixed(1, requestRecordCodec)),
       await Table.load(store, "restored/", bool),
       await Table.load(store, "scan/", bool),
+      await Table.load(store, "pending-scan/", prefixed(1, bool)),
       await Table.load(store, "relock/", prefixed(1, struct({ amount: varint, fallbackTimeMillis: varint }))),
       await Table.load(store, "withdrawal/", prefixed(1, bool)),
       await Table.load(store, "moved/", prefixed(1, list(hashCodec))),

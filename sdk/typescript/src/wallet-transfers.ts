@@ -19,6 +19,7 @@ import { verifyCertificate } from "./verifier.js";
 import type { Certificate } from "./votes.js";
 import { isConsumed } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
+import type { EarlierTransfers } from "./wallet-earlier-transfers.js";
 import { WalletError } from "./wallet-error.js";
 import { reachesPayee } from "./wallet-refresh.js";
 import { createRequestKey, createReuseError, markAnswered, type RequestOptions } from "./wallet-requests.js";
@@ -38,6 +39,7 @@ export class TransferSender {
   constructor(
     readonly context: WalletContext,
     readonly spends: SpendSigner,
+    readonly earlier: EarlierTransfers,
     readonly synchronize: () => Promise<unknown>,
   ) {}
 
@@ -47,7 +49,17 @@ export class TransferSender {
     const owner = validatePublicKey(recipient);
     const requestKey = createRequestKey(context.state, options?.requestId);
     const select = () => this.spends.selectInputs(amount);
-    const startTransfer = async () => {
+    const recordRequest = (transfer: Spend) => [
+      context.state.requests.set(requestKey, { transfer, funding: undefined, answeredAtMillis: undefined }),
+    ];
+    const isEqual = (spend: Spend | undefined) =>
+      spend?.payee.kind === "lock" && spend.payee.terms.owner === owner && sumAmounts(spend.inputs) === amount;
+    const startTransfer = async (): Promise<TransferOutcome> => {
+      if (this.earlier.isIncomplete) await this.synchronize();
+      const nonce = await this.earlier.deriveNonce(requestKey);
+      const paid = await this.earlier.findTransfer(nonce);
+      if (paid !== undefined && !isEqual(paid)) throw createReuseError(requestKey);
+      if (paid !== undefined) return { spendId: computeSpendId(context.network.networkId, paid), kind: "accepted" };
       const [committees, timeMillis] = await context.readRecentCommittees();
       if (this.spends.maySelectExpiredLock(amount, timeMillis)) await this.synchronize();
       const isSource = ({ id }: Committee) => select()[0]?.provenLock.lock.terms.committeeId === id;
@@ -56,18 +68,14 @@ export class TransferSender {
         await context.requireCommittee(committees, owner, isSource),
         timeMillis,
       );
-      const answer = (await this.sendInputs(select, terms, (transfer) => [
-        context.state.requests.set(requestKey, { transfer, funding: undefined, answeredAtMillis: undefined }),
-      ])) as TransferOutcome;
+      const answer = (await this.sendInputs(select, terms, recordRequest, nonce)) as TransferOutcome;
       const spend = context.state.requests.entries.get(requestKey)?.transfer as Spend;
       return answer.kind === "refused" ? this.#readOutcome(spend, answer.code) : answer;
     };
     return context.queues.runInOrder(requestKey, async () => {
       const request = context.state.requests.entries.get(requestKey);
       const spend = request?.transfer;
-      const isEqual =
-        spend?.payee.kind === "lock" && spend.payee.terms.owner === owner && sumAmounts(spend.inputs) === amount;
-      if (request !== undefined && !isEqual) throw createReuseError(requestKey);
+      if (request !== undefined && !isEqual(spend)) throw createReuseError(requestKey);
       const outcome = await (spend === undefined ? startTransfer() : this.#repeatTransfer(spend));
       if (outcome.kind !== "pending") await markAnswered(context.state, requestKey);
       return outcome;
@@ -82,9 +90,9 @@ export class TransferSender {
     select: () => readonly Selection[] | undefined,
     terms: LockTerms,
     listOtherChanges = (_: Spend): Change[] => [],
+    nonce = generateHex(16),
   ) {
     const { state } = this.context;
-    const nonce = generateHex(16);
     this.#sendingRecordKeys.add(nonce);
     try {
       const payment = await this.spends.signTransfer(select, { kind: "lock", terms }, nonce, (signed) => [

@@ -5,6 +5,7 @@ import type { Invoice, Payment } from "./objects.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
 import type { Balance, Wait } from "./wallet-balance.js";
 import { WalletContext, type WalletOptions } from "./wallet-context.js";
+import { EarlierTransfers } from "./wallet-earlier-transfers.js";
 import { LockFunder } from "./wallet-funding.js";
 import type { HistoryEntry, HistoryQuery } from "./wallet-history.js";
 import { PaidInvoices } from "./wallet-invoices.js";
@@ -52,14 +53,21 @@ export class Wallet {
     this.ledger = context.ledger;
     this.#context = context;
     this.#spends = new SpendSigner(context, invoices);
-    this.#transfers = new TransferSender(context, this.#spends, () => this.synchronize());
+    this.#transfers = new TransferSender(context, this.#spends, new EarlierTransfers(context), () =>
+      this.synchronize(),
+    );
     this.#funder = new LockFunder(context);
     this.#seed = seed;
   }
 
   /** Generates and stores a key, unless `options` has a signer. */
   static async create(network: Network, location: string, options: WalletOptions = {}): Promise<Wallet> {
-    return Wallet.#load(network, await createStorage(network.networkId, location, options.signer), options);
+    return Wallet.#load(
+      network,
+      await createStorage(network.networkId, location, options.signer),
+      options,
+      options.signer === undefined,
+    );
   }
 
   /** Creates a wallet with an existing key. Its first `synchronize` finds the locks and how far each is signed. */
@@ -84,12 +92,15 @@ export class Wallet {
     network: Network,
     { signer, store, seed }: OpenedStorage,
     options: WalletOptions,
+    isKeyNew = false,
   ): Promise<Wallet> {
     try {
       const context = new WalletContext(network, signer, await WalletState.load(store), options);
       const invoices = await PaidInvoices.load(store);
       await upgradeRecords(context, invoices);
-      return new Wallet(context, invoices, seed);
+      const wallet = new Wallet(context, invoices, seed);
+      await wallet.#transfers.earlier.recordKeyOrigin(isKeyNew);
+      return wallet;
     } catch (error) {
       await store.close();
       throw error;
@@ -179,6 +190,7 @@ export class Wallet {
       let reading = await refresh();
       if (await releaseOverdueCoins(context, reading)) reading = await refresh();
       if (await lockReturns(context, committees, reading.fundsByCommittee)) reading = await refresh();
+      await this.#transfers.earlier.startRead();
       await this.#transfers.submitPending();
       if (await renewLocks(this.#transfers, committees, reading.statuses)) reading = await refresh();
       await this.#funder.recycleLocks(reading.statuses);

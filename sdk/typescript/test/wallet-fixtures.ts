@@ -3,7 +3,13 @@ import type { TestContext } from "node:test";
 import { decode, encode, type Hex, varint } from "../src/codec.js";
 import { computeHash, generateHex } from "../src/crypto.js";
 import type { PaymentRequest, ReleaseOrder } from "../src/gateway.js";
-import { type Decision, type LockStatus, type SpendDetails, signedOperationCodec } from "../src/ledger.js";
+import {
+  type Decision,
+  type LockStatus,
+  type Position,
+  type SpendDetails,
+  signedOperationCodec,
+} from "../src/ledger.js";
 import { Network, type NetworkFile } from "../src/network.js";
 import {
   batchHeaderCodec,
@@ -30,7 +36,7 @@ export const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
 export const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
 export const [GET_STATUS, GET_MOVEMENTS] = [311, 329];
 export const GET_ANNOUNCEMENTS = 12;
-export const PROVE_LOCKS = 347;
+export const [PROVE_LOCKS, READ_TRANSFERS] = [347, 358];
 const FIRST_OPERATOR_PORT = 100;
 const { networkId } = ANCHORS;
 const OPERATOR_SIGNERS = Array.from({ length: 14 }, () => new SigningKey(generateHex(32)));
@@ -166,6 +172,7 @@ export class MockNetwork extends MockTransport {
   readonly convictions: Evidence[] = [];
   readonly voidedIds = new Set<Hex>();
   readonly #decisions = new Map<Hex, Decision>();
+  readonly #transfers: Spend[] = [];
   #height = 0n;
   #accountBalance = 0n;
   #creditInTransit = 0n;
@@ -211,6 +218,10 @@ export class MockNetwork extends MockTransport {
         netAmount: 0n,
         entryCount: 0,
       }),
+      [READ_TRANSFERS]: ({ start }: { start: Position }) => {
+        const spends = this.#transfers.slice(start.eventIndex, start.eventIndex + 1);
+        return { spends, next: { ...start, eventIndex: start.eventIndex + spends.length }, hasMore: spends.length > 0 };
+      },
       [GET_ANNOUNCEMENTS]: () => [],
       [GET_ACCOUNT]: () => ({ balance: this.#accountBalance, refundDebt: 0n }),
       [GET_OWNER_LOCKS]: ({ committeeId }: { committeeId: number }) => ({
@@ -326,6 +337,7 @@ export class MockNetwork extends MockTransport {
     this.#decisions.set(spendId, { outcome: isVoided ? "returned" : "settled", height: this.#height + 1n });
     this.#consumeRanges(inputs);
     if (payee.kind === "account" && (isVoided || payee.account === owner)) this.#creditInTransit += sumAmounts(inputs);
+    if (payee.kind === "lock" && payee.terms.owner !== owner) this.#transfers.push(spend);
     if (payee.kind === "lock" && payee.terms.owner === owner) {
       this.statuses.push(createLockStatus(owner, sumAmounts(inputs), payee.terms, spendId));
     }

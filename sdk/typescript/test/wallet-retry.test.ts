@@ -1,18 +1,22 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { decode } from "../src/codec.js";
 import type { PaymentRequest } from "../src/gateway.js";
 import { type LockStatus, signedOperationCodec } from "../src/ledger.js";
 import { Network } from "../src/network.js";
 import { Store } from "../src/store.js";
+import { CallError } from "../src/transport.js";
 import { Wallet } from "../src/wallet.js";
 import { computeFundedLock } from "../src/wallet-requests.js";
+import { createDirectory } from "./fixtures.js";
 import { ANCHORS } from "./vectors.js";
 import {
   createInvoice,
   createLockStatus,
   createReceipt,
   createWallet,
+  NETWORK,
+  READ_TRANSFERS,
   SUBMIT_OPERATIONS,
   SUBMIT_PAYMENTS,
   WIDE_NETWORK_FILE,
@@ -170,4 +174,39 @@ test("a reopened wallet verifies the certificate of a committee that was registe
   context.after(() => reopened.close());
 
   assert.deepEqual(await reopened.send(...ORDER), outcome);
+});
+
+async function restoreAfterTransfers(context: TestContext) {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  await wallet.send(ANCHORS.ledgerKey, 100n, { requestId: "order-0" });
+  const outcome = await wallet.send(...ORDER);
+  const directory = createDirectory();
+  await (await Wallet.restore(NETWORK, directory, wallet.takeRecoveryCode() as string, { transport })).close();
+  const restored = await Wallet.open(NETWORK, directory, { transport });
+  context.after(() => restored.close());
+  return { restored, transport, outcome };
+}
+
+test("a restored wallet sends only once it knows its earlier request IDs", async (context) => {
+  const { restored, transport, outcome } = await restoreAfterTransfers(context);
+  const { handlers } = transport;
+  const workingHandlers = { ...handlers };
+  const failRead = () => Promise.reject(new CallError("FORBIDDEN", "the mock fails, and a retry would only cost time"));
+  handlers[READ_TRANSFERS] = failRead;
+  await assert.rejects(restored.send(...ORDER), { name: "CallError" });
+
+  Object.assign(handlers, workingHandlers);
+  assert.deepEqual(await restored.send(...ORDER), outcome);
+  handlers[READ_TRANSFERS] = failRead;
+  await assert.rejects(restored.send(ORDER[0], 1n, ORDER[2]), { code: "payment_id_reused" });
+  await restored.send(ANCHORS.ledgerKey, 400n, { requestId: "order-2" });
+  assert.equal(restored.getBalance().spendable, 100n);
+});
+
+test("a restored wallet sends while the ledger is not upgraded", async (context) => {
+  const { restored, transport } = await restoreAfterTransfers(context);
+  transport.handlers[READ_TRANSFERS] = () => Promise.reject(new CallError("UNKNOWN_METHOD", "the mock is outdated"));
+
+  assert.equal((await restored.send(ANCHORS.ledgerKey, 400n, { requestId: "order-2" })).kind, "accepted");
 });

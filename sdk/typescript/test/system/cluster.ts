@@ -1,6 +1,7 @@
 // Runs outside the checkout, against the installed package and a running cluster.
 // Usage: node cluster.mjs CLUSTER_DIRECTORY MERCHANT_API_KEY_FILE
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { cpSync, mkdtempSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
@@ -57,15 +58,17 @@ function waitForAccountBalance(wallet: Wallet, expected: bigint): Promise<void> 
   return waitUntil(async () => (await wallet.ledger.getAccount(wallet.publicKey)).balance === expected);
 }
 
+async function topUpWallet(wallet: Wallet, amount: bigint): Promise<void> {
+  await wallet.ledger.submitOperation(
+    signOperation(network.networkId, issuerKey, { kind: "issue", account: wallet.publicKey, amount }),
+  );
+  await wallet.fund(amount);
+}
+
 async function createWallet(context: TestContext, amounts: bigint[], directory = mkdtempSync("wallet-")) {
   const wallet = await Wallet.create(network, directory, { timeoutMillis: TIMEOUT_MILLIS });
   context.after(() => wallet.close());
-  for (const amount of amounts) {
-    await wallet.ledger.submitOperation(
-      signOperation(network.networkId, issuerKey, { kind: "issue", account: wallet.publicKey, amount }),
-    );
-    await wallet.fund(amount);
-  }
+  for (const amount of amounts) await topUpWallet(wallet, amount);
   await wallet.awaitPendingFunds();
   return wallet;
 }
@@ -222,4 +225,70 @@ test("a watched wallet pays with merged transfers, a refund and a released tap",
     ),
   );
   assert.equal(rider.getHistory().filter(({ kind }) => kind === "received").length, 12);
+});
+
+test("the history agrees with the ledger after a seeded mix of operations, and a restored wallet repeats none", async (context) => {
+  const [wallet, friend] = await Promise.all([createWallet(context, [100_000n]), createWallet(context, [10_000n])]);
+  const terminal = await openTerminal(context);
+  wallet.watch();
+  const expectedRows = ["top_up completed 100000"];
+  let expectedTotal = 100_000n;
+  const expectRow = (kind: string, status: string, change: bigint) => {
+    expectedRows.push(`${kind} ${status} ${change < 0n ? -change : change}`);
+    if (status === "completed") expectedTotal += change;
+  };
+  const sentIdsByAmount = new Map<bigint, string>();
+  const sendGift = (sender: Wallet, recipient: Wallet, amount: bigint) =>
+    sender.send(recipient.publicKey, amount, { requestId: `gift-${amount}` });
+  const payAndSettle = async (amount: bigint) => {
+    const { spend, outcome } = await payInvoice(wallet, terminal, amount);
+    assert.equal(outcome.kind, "accepted");
+    await waitUntil(async () => (await wallet.ledger.getSpendStatus(spend)).certificate !== undefined);
+    expectRow("payment", "completed", -amount);
+    return spend;
+  };
+  const operations: ((amount: bigint) => Promise<unknown>)[] = [
+    payAndSettle,
+    async (amount) => {
+      const spend = await payAndSettle(amount);
+      await terminal.refund({ spend, refundId: 1n, amount: amount / 2n }, TIMEOUT_MILLIS);
+      expectRow("refund", "completed", amount / 2n);
+    },
+    async (amount) => {
+      await wallet.pay(terminal.beginTap(amount));
+      expectRow("payment", "failed", -amount);
+    },
+    async (amount) => {
+      sentIdsByAmount.set(amount, (await sendGift(wallet, friend, amount)).spendId);
+      expectRow("sent", "completed", -amount);
+    },
+    async (amount) => {
+      await sendGift(friend, wallet, amount);
+      expectRow("received", "completed", amount);
+    },
+    async (amount) => {
+      await topUpWallet(wallet, amount);
+      expectRow("top_up", "completed", amount);
+    },
+  ];
+  const computeRank = (index: number) => createHash("sha256").update(`seed 1, step ${index}`).digest().readUInt32BE();
+  const stepIndexes = [...Array(3 * operations.length).keys()].sort((a, b) => computeRank(a) - computeRank(b));
+  for (const index of stepIndexes) await operations[index % operations.length]?.(BigInt(100 + index));
+
+  await waitUntil(async () => {
+    const { spendable, account, pending, unsettled } = await wallet.synchronize();
+    return pending + unsettled === 0n && spendable + account === expectedTotal;
+  });
+  await wallet.synchronize();
+  const rows = wallet.getHistory().map(({ kind, status, amount }) => `${kind} ${status} ${amount}`);
+  assert.deepEqual(rows.sort(), expectedRows.sort());
+
+  await wallet.close();
+  const restored = await Wallet.restore(network, mkdtempSync("wallet-"), wallet.takeRecoveryCode() as string, {
+    timeoutMillis: TIMEOUT_MILLIS,
+  });
+  context.after(() => restored.close());
+  for (const [amount, spendId] of sentIdsByAmount) {
+    assert.deepEqual(await sendGift(restored, friend, amount), { spendId, kind: "accepted" });
+  }
 });

@@ -53,11 +53,21 @@ public final class Wallet implements AutoCloseable {
 
     /** Creates a wallet with a new key and the default settings. */
     public static Wallet create(NetworkDirectory network, Path directory) {
-        return create(network, directory, SigningKey.generate(new SecureRandom()), WalletConfig.DEFAULT);
+        return create(
+                network,
+                directory,
+                SigningKey.generate(new SecureRandom()),
+                WalletConfig.DEFAULT,
+                /* isKeyNew= */ true);
     }
 
-    /** Creates a wallet for {@code key}. If the key has locks, the first {@link #refresh} restores them. */
+    /** Creates a wallet for {@code key}. If the key has locks or transfers, the first {@link #refresh} restores them. */
     public static Wallet create(NetworkDirectory network, Path directory, SigningKey key, WalletConfig config) {
+        return create(network, directory, key, config, /* isKeyNew= */ false);
+    }
+
+    private static Wallet create(
+            NetworkDirectory network, Path directory, SigningKey key, WalletConfig config, boolean isKeyNew) {
         BlockingLoop loop = new BlockingLoop(ProductionEnvironment.builder("wallet", network)
                 .createDataDirectory(directory)
                 .build());
@@ -68,7 +78,7 @@ public final class Wallet implements AutoCloseable {
             AtomicFiles.writePrivate(
                     directory.resolve(KEY_FILE_NAME), HexFormat.of().formatHex(key.exportSeed()) + "\n");
             try {
-                return start(loop, network, key, config);
+                return start(loop, network, key, config, isKeyNew);
             } catch (RuntimeException exception) {
                 // Without the key file, the call can be repeated. A generated key has no funds yet.
                 try {
@@ -91,7 +101,7 @@ public final class Wallet implements AutoCloseable {
         BlockingLoop loop = new BlockingLoop(ProductionEnvironment.builder("wallet", network)
                 .openDataDirectory(directory)
                 .build());
-        return loop.initialize(() -> start(loop, network, key, config));
+        return loop.initialize(() -> start(loop, network, key, config, /* isKeyNew= */ false));
     }
 
     /** Reads a key file that only its owner may read. */
@@ -99,8 +109,12 @@ public final class Wallet implements AutoCloseable {
         return SigningKey.fromHex(AtomicFiles.readPrivate(keyFile).strip());
     }
 
-    private static Wallet start(BlockingLoop loop, NetworkDirectory network, SigningKey key, WalletConfig config) {
-        return new Wallet(loop, WalletAgent.open(loop.environment(), network, key, config), key.getPublicKey());
+    private static Wallet start(
+            BlockingLoop loop, NetworkDirectory network, SigningKey key, WalletConfig config, boolean isKeyNew) {
+        return new Wallet(
+                loop,
+                WalletAgent.open(loop.environment(), network, key, config).recordKeyOrigin(isKeyNew),
+                key.getPublicKey());
     }
 
     /** Returns the owner's key, which also names its ledger account. */

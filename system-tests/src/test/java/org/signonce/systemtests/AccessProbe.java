@@ -66,6 +66,7 @@ import org.signonce.protocol.api.ledger.SpendFeedCursor;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
+import org.signonce.protocol.api.ledger.TransferQuery;
 import org.signonce.protocol.api.watchtower.FeedCursor;
 import org.signonce.protocol.api.watchtower.FeedQuery;
 import org.signonce.protocol.api.watchtower.VoteReport;
@@ -240,6 +241,8 @@ final class AccessProbe implements AutoCloseable {
         callMethod(
                 LedgerMethods.READ_PAYMENT_FEED,
                 new PaymentFeedQuery(account, null, PaymentEvent.Position.createStartOfBatch(1), 10));
+        callMethod(
+                LedgerMethods.READ_TRANSFERS, new TransferQuery(account, PaymentEvent.Position.createStartOfBatch(1)));
         callMethod(LedgerMethods.GET_NOTES, new NoteQuery(account, List.of(Hash.ZERO)));
         callMethod(LedgerMethods.GET_MOVEMENTS, new MovementQuery(account, 0, Long.MAX_VALUE, Long.MAX_VALUE, 10));
         callMethod(LedgerMethods.GET_OWNER_LOCKS, new OwnerLocksRequest(0, account, null));

@@ -98,6 +98,7 @@ class PrivacySystemTest {
                         "get_closed_lock_numbers",
                         "get_claim_totals",
                         "read_payment_feed",
+                        "read_transfers",
                         "get_notes",
                         "set_access_policy"))
                 .allSatisfy(name -> assertThat(answersBefore)

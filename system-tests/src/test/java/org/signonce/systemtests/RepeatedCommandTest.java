@@ -1,9 +1,12 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +24,7 @@ import org.signonce.cluster.admin.AdminSession;
 import org.signonce.cluster.admin.OperatorAnnouncer;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.rpc.Endpoint;
 
 /** Commands have one effect when they are killed after each write, cannot write their result, and run twice at once. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -60,6 +64,36 @@ class RepeatedCommandTest {
         waitUntil(
                 "the merchant has both payments",
                 () -> CLUSTER.getLedger().getAccount(merchant).balance() == 560);
+    }
+
+    @Test
+    void transferThatThePreviousReleaseLeftPendingIsPaidOnce() throws Exception {
+        Release release = Release.PREVIOUS.build();
+        Path wallet = CLUSTER.createDirectory("wallet");
+        release.runCommand(wallet, "wallet", "create", "-w", wallet, clusterOption);
+        release.runCommand(wallet, "wallet", "fund", "-w", wallet, "--issue", "--amount=1000");
+        String recipient = ClusterExtension.generateKey().getPublicKey().toChecksummedHex();
+        Object[] send = {"wallet", "send", "-w", wallet, "--to", recipient, "--amount=300"};
+        Path networkFile = wallet.resolve("network.json");
+        String networkText = Files.readString(networkFile);
+        // A bound socket that does not listen refuses every connection.
+        for (Endpoint gateway : CLUSTER.getNetwork().gatewayGroups().getFirst().members()) {
+            Socket socket = CLUSTER.closeAfterTest(new Socket());
+            socket.bind(new InetSocketAddress(gateway.host(), 0));
+            Files.writeString(
+                    networkFile,
+                    Files.readString(networkFile)
+                            .replace(gateway.toAddress() + '"', gateway.host() + ':' + socket.getLocalPort() + '"'));
+        }
+        assertThatThrownBy(() -> release.runCommand(wallet, send)).hasMessageContaining("pending");
+        Files.writeString(networkFile, networkText);
+
+        assertThat(CommandResult.runCommand(send).requireSuccess().stderr()).contains("Resuming");
+
+        JsonNode balance = CommandResult.runCommand("wallet", "sync", "-w", wallet, "--output=json")
+                .requireSuccess()
+                .parseStdout();
+        assertThat(balance.get("spendable").asLong()).isEqualTo(700);
     }
 
     @Test

@@ -40,6 +40,20 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
                 spend);
     }
 
+    /** Only answers a repeated request. It names no counterparty, which keeps it out of the listing. */
+    static HistoryRecord ofRestoredTransfer(Spend spend) {
+        return new HistoryRecord(
+                new HistoryEntry(
+                        HistoryEntry.Kind.TRANSFER_SENT,
+                        spend.id(),
+                        0,
+                        spend.amount(),
+                        null,
+                        HistoryEntry.State.COMPLETED,
+                        0),
+                spend);
+    }
+
     static HistoryRecord readFrom(ByteReader reader) {
         var entry = new HistoryEntry(
                 KINDS.get(reader.readBoundedInt("history kind", KINDS.size() - 1)),
@@ -79,10 +93,10 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
                 spend);
     }
 
-    /** Returns false for a merge or renewal. */
+    /** Returns false for a merge, a renewal or a restored transfer. */
     boolean isListed() {
         return spend == null
                 || entry.kind() == HistoryEntry.Kind.PAYMENT
-                || !spend.owner().equals(entry.counterparty());
+                || (entry.counterparty() != null && !spend.owner().equals(entry.counterparty()));
     }
 }

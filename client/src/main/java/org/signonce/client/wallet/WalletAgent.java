@@ -22,7 +22,7 @@ import org.signonce.runtime.rpc.CallFailedException;
  * {@link WalletException} for a refusal and with {@link CallFailedException} if the ledger is unreachable.
  *
  * <p>{@link #pay} needs no network. A wallet with an empty log finds its locks on the ledger, so restoring from the key
- * is {@link #open} and {@link #refresh}.
+ * is {@link #open}, {@link #recordKeyOrigin} and {@link #refresh}.
  */
 public final class WalletAgent {
     private static final Duration LEDGER_RETRY_TIMEOUT = Duration.ofSeconds(10);
@@ -73,6 +73,18 @@ public final class WalletAgent {
         return agent;
     }
 
+    /**
+     * Call this in the turn of {@link #open}; it has an effect only on an empty log. Unless the key is new, the wallet reads its
+     * earlier transfers from the ledger before it sends any.
+     */
+    public WalletAgent recordKeyOrigin(boolean isKeyNew) {
+        if (store.wasEmpty) {
+            state.lacksEarlierTransfers = !isKeyNew;
+            store.saveCheckpoint();
+        }
+        return this;
+    }
+
     public Balance getBalance() {
         return BalanceCalculator.computeBalance(context);
     }
@@ -92,14 +104,19 @@ public final class WalletAgent {
      * {@code requestId} pay once.
      */
     public CompletableFuture<Transfer> send(PublicKey recipient, long amount, String requestId) {
-        return Futures.run(() -> transfers.send(new Payout(recipient, amount), requests.createKey(requestId, 0)));
+        return Futures.run(() -> {
+            var payout = new Payout(recipient, amount);
+            return refresher.runWithEarlierTransfers(() -> transfers.send(payout, requests.createKey(requestId, 0)));
+        });
     }
 
     /** Pays many wallets, and returns their results in order. All calls with one list and {@code requestId} pay each once. */
     public CompletableFuture<List<Payout.Result>> sendAll(List<Payout> payouts, String requestId) {
-        return Futures.run(() -> new PayoutSender(
-                        transfers, requests, List.copyOf(payouts), requests.createKey(requestId, payouts.size()))
-                .sendAll());
+        return Futures.run(() -> {
+            List<Payout> copy = List.copyOf(payouts);
+            return refresher.runWithEarlierTransfers(() ->
+                    new PayoutSender(transfers, requests, copy, requests.createKey(requestId, copy.size())).sendAll());
+        });
     }
 
     /** Moves everything that can move now to {@code recipient}. */

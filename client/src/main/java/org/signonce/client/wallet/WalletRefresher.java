@@ -17,6 +17,7 @@ final class WalletRefresher {
     private final FundsWatcher watcher;
     private final LedgerReader reader;
     private final OffsetRecovery offsetRecovery;
+    private final TransferRestorer restorer;
     private final LockFunder funder;
     private final CommitteeFinder finder;
 
@@ -38,6 +39,7 @@ final class WalletRefresher {
         this.timer = timer;
         this.funder = funder;
         this.finder = finder;
+        this.restorer = new TransferRestorer(context);
         this.watcher = new FundsWatcher(context);
         this.reader = new LedgerReader(context, poller, watcher, new LedgerAnswers(context, timer));
         this.offsetRecovery = new OffsetRecovery(state, context.committees(), poller);
@@ -93,6 +95,13 @@ final class WalletRefresher {
         return result;
     }
 
+    /** Runs {@code request} once the history holds the key's earlier transfers, which only a restored wallet reads from the ledger. */
+    <T> CompletableFuture<T> runWithEarlierTransfers(Supplier<CompletableFuture<T>> request) {
+        return state.lacksEarlierTransfers
+                ? refresh().thenCompose(_ -> restorer.awaitRead()).thenCompose(_ -> request.get())
+                : request.get();
+    }
+
     /** Runs {@code task} directly after a refresh. */
     <T> CompletableFuture<T> runAfterRefresh(Supplier<CompletableFuture<T>> task) {
         return runTask(() -> readLedger().thenCompose(_ -> task.get()));
@@ -107,6 +116,7 @@ final class WalletRefresher {
                                 .toList()),
                         lockReturns(),
                         offsetRecovery.recoverOffsets()))
+                .thenCompose(_ -> restorer.startRead())
                 .thenRun(() -> {
                     state.locks.values().forEach(held -> held.updateOverdueOffset(timer));
                     store.saveCheckpoint();

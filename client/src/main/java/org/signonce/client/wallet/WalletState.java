@@ -72,6 +72,9 @@ final class WalletState implements Encodable {
     /** The first batch that can credit {@link #withdrawnAmount}. */
     long withdrawalHeight;
 
+    /** Whether the key may have made transfers that the history lacks: see {@link TransferRestorer}. */
+    boolean lacksEarlierTransfers;
+
     /** The last result of {@link CommitteeSelector#computePenalties}, because a payment cannot read the registry. */
     Map<Integer, Long> committeePenalties = new TreeMap<>();
 
@@ -112,6 +115,7 @@ final class WalletState implements Encodable {
         if (version >= 5) {
             state.withdrawnAmount = reader.readVarint();
             state.withdrawalHeight = reader.readVarint();
+            state.lacksEarlierTransfers = reader.readBoolean();
         } else {
             // Earlier versions kept a funding's request after a payment from its lock, or its refusal.
             state.forgetUsedFundings();
@@ -151,7 +155,7 @@ final class WalletState implements Encodable {
         writer.write(requests);
         writeCommitteeValues(writer, returnBalances);
         writer.writeVarint(relockAmount).writeVarint(relockTimeMillis);
-        writer.writeVarint(withdrawnAmount).writeVarint(withdrawalHeight);
+        writer.writeVarint(withdrawnAmount).writeVarint(withdrawalHeight).writeBoolean(lacksEarlierTransfers);
     }
 
     HeldLock addLock(Lock lock, boolean offsetKnown) {

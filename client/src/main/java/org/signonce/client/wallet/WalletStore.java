@@ -37,6 +37,7 @@ final class WalletStore {
 
     final WalletState state;
     final HistoryLog history;
+    final boolean wasEmpty;
     LedgerClock clock;
 
     private final Environment environment;
@@ -68,7 +69,8 @@ final class WalletStore {
             throw new MissingDataException("log %s of the wallet is missing".formatted(HistoryLog.LOG_NAME));
         }
         history = new HistoryLog(environment, parameters.networkId());
-        if (records.isEmpty()) {
+        wasEmpty = records.isEmpty();
+        if (wasEmpty) {
             state = new WalletState(parameters.networkId(), owner);
             clock = new LedgerClock(parameters.genesisTimeMillis(), environment.getWallMillis(), null);
             return;

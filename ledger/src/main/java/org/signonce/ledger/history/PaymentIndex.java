@@ -22,6 +22,7 @@ import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.api.ledger.TransferQuery;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Domain;
@@ -32,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the blocks that hold the events of a spend ID, a payment ID or a payee, with blocking, thread-safe operations. Keys
+ * Finds the blocks that hold the events of a spend ID, a payment ID, a payee or a sender, with blocking, thread-safe operations. Keys
  * are truncated hashes, so a caller filters what it reads. No decision depends on the index, and it can be derived again.
  *
  * <p>A database key for each ID would cost more than settling its payment. So an entry is one word, a hash and the ordinal of its
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * IDs    bucket, run, entries
- * feed   hash of payee and kind, position of the last entry's block, run, entries
+ * feed   hash of payee or sender and kind, position of the last entry's block, run, entries
  * block  0, run, ordinal, position, pointer
  * </pre>
  */
@@ -166,6 +167,11 @@ public final class PaymentIndex implements Closeable {
                 if (feedHashes.add(feedHash)) {
                     feedEntries.add(feedHash | ordinal);
                 }
+            } else if (TransferQuery.isPaidTransfer(event)) {
+                long feedHash = computeSenderFeedHash(spend.owner(), event.kind());
+                if (feedHashes.add(feedHash)) {
+                    feedEntries.add(feedHash | ordinal);
+                }
             }
         }
     }
@@ -207,8 +213,19 @@ public final class PaymentIndex implements Closeable {
     public synchronized @Nullable BlockLocation findFeedBlock(
             PublicKey payee, PaymentEvent.Kind kind, PaymentEvent.Position start, PaymentEvent.Position end)
             throws IOException {
+        return findNextBlock(computeFeedHash(computePayeeHash(payee), kind), start, end);
+    }
+
+    /** Like {@link #findFeedBlock}, for the transfers from {@code owner} to other keys. */
+    public synchronized @Nullable BlockLocation findTransferBlock(
+            PublicKey owner, PaymentEvent.Kind kind, PaymentEvent.Position start, PaymentEvent.Position end)
+            throws IOException {
+        return findNextBlock(computeSenderFeedHash(owner, kind), start, end);
+    }
+
+    private @Nullable BlockLocation findNextBlock(long hash, PaymentEvent.Position start, PaymentEvent.Position end)
+            throws IOException {
         requireIndexed(end);
-        long hash = computeFeedHash(computePayeeHash(payee), kind);
         byte[] key = findCeiling(
                 putPosition(startKey(hash | FEED_TAG, POSITION_BYTES), start).array());
         if (key != null) {
@@ -418,6 +435,11 @@ public final class PaymentIndex implements Closeable {
 
     private long computePayeeHash(PublicKey payee) {
         return networkId.hash(KEY_DOMAIN, payee.point()).word0();
+    }
+
+    /** The complement separates a key's sent transfers from its received payments. */
+    private long computeSenderFeedHash(PublicKey owner, PaymentEvent.Kind kind) {
+        return computeFeedHash(~computePayeeHash(owner), kind);
     }
 
     private static long computePaymentHash(PaymentId id, long payeeHash) {

@@ -8,7 +8,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.BlockLocation;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.history.PaymentIndex;
@@ -20,8 +22,9 @@ import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentFeedPage;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.api.ledger.TransferPage;
+import org.signonce.protocol.api.ledger.TransferQuery;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -36,6 +39,21 @@ final class PaymentQueries {
     private interface PageReader {
         StoredPage readPage(Supplier<HistorySource> sources, PaymentEvent.Position end) throws IOException;
     }
+
+    @FunctionalInterface
+    private interface BlockFinder {
+        @Nullable
+        BlockLocation findBlock(PaymentEvent.Kind kind, PaymentEvent.Position start, PaymentEvent.Position end)
+                throws IOException;
+    }
+
+    /** Selects the oldest {@code limit} events from {@code start} on that pass {@code filter}. */
+    private record Feed(
+            BlockFinder finder,
+            List<PaymentEvent.Kind> kinds,
+            Predicate<PaymentEvent> filter,
+            PaymentEvent.Position start,
+            int limit) {}
 
     private final Partition partition;
     private final NetworkId networkId;
@@ -72,7 +90,27 @@ final class PaymentQueries {
     }
 
     void readFeed(PaymentFeedQuery query, Consumer<CallResult<PaymentFeedPage>> reply) {
-        runQuery(feedLoader, (sources, end) -> readFeedPage(sources, query, end), reply);
+        var feed = new Feed(
+                (kind, start, end) -> index.findFeedBlock(query.payee(), kind, start, end),
+                query.kind() == null ? List.of(PaymentEvent.Kind.values()) : List.of(query.kind()),
+                query::matchesEvent,
+                query.start(),
+                query.limit());
+        runQuery(feedLoader, (sources, end) -> readFeedPage(sources, feed, end), reply);
+    }
+
+    void readTransfers(TransferQuery query, Consumer<CallResult<TransferPage>> reply) {
+        var feed = new Feed(
+                (kind, start, end) -> index.findTransferBlock(query.owner(), kind, start, end),
+                TransferQuery.KINDS,
+                query::matchesEvent,
+                query.start(),
+                TransferPage.MAX_SPENDS);
+        runQuery(
+                feedLoader,
+                (sources, end) -> readFeedPage(sources, feed, end),
+                result -> reply.accept(result.map(page -> new TransferPage(
+                        page.events().stream().map(PaymentEvent::spend).toList(), page.next(), page.hasMore()))));
     }
 
     private void runQuery(HistoryLoader loader, PageReader reader, Consumer<CallResult<PaymentFeedPage>> reply) {
@@ -104,12 +142,11 @@ final class PaymentQueries {
                 .toList();
     }
 
-    private StoredPage readFeedPage(Supplier<HistorySource> sources, PaymentFeedQuery query, PaymentEvent.Position end)
+    private StoredPage readFeedPage(Supplier<HistorySource> sources, Feed query, PaymentEvent.Position end)
             throws IOException {
         Map<PaymentEvent.Kind, BlockLocation> nextBlocks = new EnumMap<>(PaymentEvent.Kind.class);
-        for (PaymentEvent.Kind kind :
-                query.kind() == null ? List.of(PaymentEvent.Kind.values()) : List.of(query.kind())) {
-            seekBlock(nextBlocks, query.payee(), kind, query.start(), end);
+        for (PaymentEvent.Kind kind : query.kinds()) {
+            seekBlock(nextBlocks, query.finder(), kind, query.start(), end);
         }
         List<StoredPaymentEvent> events = new ArrayList<>();
         int decodedCount = 0;
@@ -125,7 +162,7 @@ final class PaymentQueries {
             for (StoredPaymentEvent stored :
                     StoredPaymentEvent.readBlock(networkId, sources.get(), block, /* includesCertificates= */ true)) {
                 decodedCount++;
-                if (query.matchesEvent(stored.event())) {
+                if (query.filter().test(stored.event())) {
                     if (events.size() == query.limit()) {
                         return new StoredPage(events, stored.event().position(), true);
                     }
@@ -134,21 +171,21 @@ final class PaymentQueries {
             }
             for (PaymentEvent.Kind kind : PaymentEvent.Kind.values()) {
                 if (block.equals(nextBlocks.get(kind))) {
-                    seekBlock(nextBlocks, query.payee(), kind, block.getEnd(), end);
+                    seekBlock(nextBlocks, query.finder(), kind, block.getEnd(), end);
                 }
             }
         }
         return new StoredPage(events, end.isBefore(query.start()) ? query.start() : end, false);
     }
 
-    private void seekBlock(
+    private static void seekBlock(
             Map<PaymentEvent.Kind, BlockLocation> nextBlocks,
-            PublicKey payee,
+            BlockFinder finder,
             PaymentEvent.Kind kind,
             PaymentEvent.Position start,
             PaymentEvent.Position end)
             throws IOException {
-        BlockLocation block = index.findFeedBlock(payee, kind, start, end);
+        BlockLocation block = finder.findBlock(kind, start, end);
         if (block == null) {
             nextBlocks.remove(kind);
         } else {

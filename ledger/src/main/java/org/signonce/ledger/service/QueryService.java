@@ -163,6 +163,7 @@ public final class QueryService {
         serveAsync(LedgerMethods.FIND_PAYMENTS, payments::findPayments);
         serveAsync(LedgerMethods.FIND_MORE_PAYMENTS, payments::findMorePayments);
         serveAsync(LedgerMethods.READ_PAYMENT_FEED, payments::readFeed);
+        serveAsync(LedgerMethods.READ_TRANSFERS, payments::readTransfers);
         serve(
                 LedgerMethods.GET_NOTES,
                 query -> new CallResult.Success<>(partition.getState().findNotes(query)));

@@ -32,6 +32,7 @@ import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
+import org.signonce.protocol.api.ledger.TransferQuery;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -116,6 +117,7 @@ public final class AccessTable {
                             AccessTable::filterLock),
                     restrictToHolder(LedgerMethods.GET_OWNER_LOCKS, OwnerLocksRequest::owner),
                     restrictToHolder(LedgerMethods.WATCH_FUNDS, FundsQuery::owner),
+                    restrictToHolder(LedgerMethods.READ_TRANSFERS, TransferQuery::owner),
                     restrictToHolder(LedgerMethods.GET_OWED_AMOUNT, owner -> owner),
                     new AccessRule<>(
                             LedgerMethods.PROVE_LOCKS,

@@ -50,6 +50,8 @@ import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.api.ledger.TimeReply;
+import org.signonce.protocol.api.ledger.TransferPage;
+import org.signonce.protocol.api.ledger.TransferQuery;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -247,6 +249,11 @@ public final class LedgerClient {
     /** Returns the locks of {@code owner} in one committee that are neither fully spent nor reclaimed. */
     public void getLocks(int committeeId, PublicKey owner, Consumer<CallResult<List<LockStatus>>> callback) {
         collectLocks(new OwnerLocksRequest(committeeId, owner, null), new LinkedHashMap<>(), callback);
+    }
+
+    /** Fails at once with {@code UNKNOWN_METHOD} if the partition is not upgraded. */
+    public void readTransfers(int partition, TransferQuery query, Consumer<CallResult<TransferPage>> callback) {
+        caller.callIfSupported(partition, LedgerMethods.READ_TRANSFERS, query, callback);
     }
 
     /** See {@link LedgerMethods#WATCH_FUNDS}. The caller verifies the proofs. */

@@ -60,8 +60,25 @@ final class PrimaryCaller {
                 EncodedRequest.of(method, request),
                 ATTEMPT_TIMEOUT.plus(waitDuration),
                 environment.getMonotonicMillis() + retryTimeout.toMillis(),
-                new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1), environment.getRandom()),
+                createBackoff(),
+                ErrorCode::isRetryable,
                 callback);
+    }
+
+    /** Like {@link #call}, without a retry after {@code UNKNOWN_METHOD}. */
+    <Q, R> void callIfSupported(int partition, Method<Q, R> method, Q request, Consumer<CallResult<R>> callback) {
+        attemptCall(
+                routing.getPrimary(partition),
+                EncodedRequest.of(method, request),
+                ATTEMPT_TIMEOUT,
+                environment.getMonotonicMillis() + retryTimeout.toMillis(),
+                createBackoff(),
+                code -> code.isRetryable() && code != ErrorCode.UNKNOWN_METHOD,
+                callback);
+    }
+
+    private Backoff createBackoff() {
+        return new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1), environment.getRandom());
     }
 
     private <R> void attemptCall(
@@ -70,14 +87,15 @@ final class PrimaryCaller {
             Duration timeout,
             long deadlineMillis,
             Backoff backoff,
+            Predicate<ErrorCode> isRetried,
             Consumer<CallResult<R>> callback) {
         signer.sendQuery(endpoint, request, List.of(), timeout, result -> {
             if (result instanceof CallResult.Failure<R> failure
-                    && failure.code().isRetryable()
+                    && isRetried.test(failure.code())
                     && environment.getMonotonicMillis() < deadlineMillis) {
                 environment.schedule(
                         backoff.nextDelay(),
-                        () -> attemptCall(endpoint, request, timeout, deadlineMillis, backoff, callback));
+                        () -> attemptCall(endpoint, request, timeout, deadlineMillis, backoff, isRetried, callback));
             } else {
                 callback.accept(result);
             }

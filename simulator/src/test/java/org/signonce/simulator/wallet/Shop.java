@@ -209,7 +209,9 @@ final class Shop {
     }
 
     Device restoreWallet(SigningKey key, WalletConfig config) {
-        return new Device(key, config);
+        Device device = new Device(key, config);
+        device.wallet.recordKeyOrigin(/* isKeyNew= */ false);
+        return device;
     }
 
     void restartTerminalAfterPowerLoss() {

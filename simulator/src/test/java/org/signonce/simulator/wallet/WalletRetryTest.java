@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.Wallet;
+import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.Futures;
 import org.signonce.client.wallet.Payout;
 import org.signonce.client.wallet.Transfer;
@@ -240,19 +242,90 @@ class WalletRetryTest {
         assertThat(shop.await(device.wallet.refresh()).account()).isEqualTo(expectedAccount);
     }
 
-    /** The ledger has no index from an owner's payment IDs to its spends. */
-    @Test
-    void restoredWalletRecognizesARequestId() {
+    @ParameterizedTest
+    @ValueSource(longs = {400, 1_000})
+    void restoredWalletRecognizesARequestId(long amount) {
         Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        PublicKey key = shop.credential.merchant();
+        Transfer first = shop.await(lost.wallet.send(key, amount, "order-1"));
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
+
+        assertThat(shop.await(restored.wallet.send(key, amount, "order-1")))
+                .extracting(Transfer::spend, Transfer::isAccepted)
+                .containsExactly(first.spend(), true);
+        restored.fundLocks(1_000);
+        shop.await(restored.wallet.awaitDurable());
+        restored.restartAfterPowerLoss();
+        shop.isolate("ledger");
+        assertThat(shop.await(restored.wallet.send(key, amount, "order-1")).spend())
+                .isEqualTo(first.spend());
+        assertReuseIsRefused(restored.wallet.send(key, 1, "order-1"));
+        assertThat(shop.await(restored.wallet.send(key, amount, "order-2")).isAccepted())
+                .isTrue();
+        assertThat(restored.wallet.getBalance().spendable()).isEqualTo(2_000 - 2 * amount);
+    }
+
+    @Test
+    void restoredWalletSendsNoPayoutUntilItHasReadAllEarlierOnes() {
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        List<Payout> payouts = Collections.nCopies(300, new Payout(shop.credential.merchant(), 1));
+        shop.await(lost.wallet.sendAll(payouts, "wages"));
+        Cancellable loss =
+                shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.READ_TRANSFERS));
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
+
+        assertThatThrownBy(() -> shop.await(restored.wallet.sendAll(payouts, "wages")))
+                .isInstanceOf(CallFailedException.class);
+        restored.payAccepted(100);
+        loss.cancel();
+
+        assertThat(shop.await(restored.wallet.sendAll(payouts, "wages"))).allMatch(Payout.Result::isAccepted);
+        assertThat(restored.wallet.getBalance().spendable()).isEqualTo(600);
+    }
+
+    @Test
+    void restoredWalletMissesATransferThatHasNotReachedTheLedger() {
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES));
         Transfer first = shop.await(lost.wallet.send(shop.credential.merchant(), 400, "order-1"));
         Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
-        shop.await(restored.wallet.refresh());
 
         Transfer repeated = shop.await(restored.wallet.send(shop.credential.merchant(), 400, "order-1"));
 
         ExpectedFailure.expectFailure(
-                "a wallet that is restored from its key knows no request IDs",
+                "a restored wallet does not know the request ID of a transfer that has not reached the ledger",
                 () -> assertThat(repeated.spend()).isEqualTo(first.spend()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callsThatADiskFailureInterruptsAtAnyInstantTakeEffectOnce(boolean failsSync) {
+        Payout payout = new Payout(shop.credential.merchant(), 10);
+        for (int delayMillis = 0; delayMillis < 200; delayMillis += 4) {
+            Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+            shop.ledger.issueFunds(device.key.getPublicKey(), 1_000);
+            Supplier<CompletableFuture<Void>> calls = () -> CompletableFuture.allOf(
+                    device.wallet.send(payout.recipient(), 400, "order-1"),
+                    device.wallet.sendAll(List.of(payout, payout), "wages"),
+                    device.wallet.fund(300, "top-up"));
+            var _ = calls.get();
+            shop.simulation.runFor(Duration.ofMillis(delayMillis));
+            if (failsSync) {
+                device.machine.getDisk().failNextSync();
+            }
+            device.machine.getDisk().setFull(!failsSync);
+            var _ = device.wallet.refresh();
+            shop.runBatches(1);
+            device.machine.losePower();
+            device.machine.replaceDisk(device.machine.getDisk().copyDurable());
+            device.restartAfterPowerLoss();
+
+            shop.await(calls.get());
+
+            Balance balance = device.awaitBalance(
+                    current -> current.pending() + current.unsettled() == 0, Duration.ofSeconds(10));
+            assertThat(balance).extracting(Balance::spendable, Balance::account).containsExactly(880L, 700L);
+        }
     }
 
     private void assertReuseIsRefused(CompletableFuture<?> call) {
