@@ -47,6 +47,36 @@ class PaymentIdRecoveryTest {
         assertThat(submitAt(1, first)).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyDiskThatRestartsDuringItsCopyAdoptsNoLosingSpend(boolean hasLoserHeardPeers) {
+        IntStream.of(0, 1)
+                .forEach(peer ->
+                        fixture.simulation.getNetwork().blockLink(fixture.getGateway(2), fixture.getGateway(peer)));
+        assertThat(submitAt(2, second).isAccepted()).isFalse();
+        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(4);
+        fixture.simulation.getNetwork().heal();
+        if (hasLoserHeardPeers) {
+            fixture.runBatches(4);
+        }
+        fixture.gatewayMachines.get(1).pause();
+        fixture.restartGateway(0, true);
+        fixture.runBatches(3);
+
+        fixture.restartGateway(0, false);
+        fixture.gatewayMachines.get(1).resume();
+        fixture.runBatches(4);
+
+        assertSecondSpendIsNotAccepted(2, 0, 1);
+        IntStream.range(0, 3)
+                .forEach(index -> assertThat(submitAt(index, first))
+                        .isIn(
+                                PaymentOutcome.ACCEPTED,
+                                hasLoserHeardPeers ? PaymentOutcome.ACCEPTED : PaymentOutcome.PENDING));
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
+    }
+
     @Test
     void oldDiskLearnsThePaymentIdFromTheLedgerWhileItsOtherHolderIsDown() {
         fixture.gatewayMachines.get(1).kill();

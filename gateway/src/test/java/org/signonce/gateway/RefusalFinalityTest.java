@@ -180,6 +180,30 @@ class RefusalFinalityTest {
         assertThat(fixture.submitPayment(gatewayIndex, transfer)).isEqualTo(PaymentOutcome.PENDING);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void spendThatOnlyAStoppedGatewayHoldsIsNotRefusedForGood(boolean isTransfer) {
+        GatewayFixture.Payer sender = fixture.createPayer(0, GatewayFixture.ACCEPT_MARGIN_MILLIS + 8_000);
+        PaymentRequest request = isTransfer
+                ? PaymentRequest.ofWallet(
+                        sender.signPayment(new Payee.Account(sender.key.getPublicKey())), GatewayFixture.TIMEOUT_MILLIS)
+                : fixture.createRequest(sender.signPayment());
+        Cancellable loss = fixture.dropMethods("gateway.replicate_payments", "gateway.share_fingerprints");
+        assertThat(fixture.submitPayment(0, request).refusal()).isNull();
+        fixture.gatewayMachines.getFirst().kill();
+        loss.cancel();
+        fixture.runBatches(10);
+        assertThat(fixture.submitPayment(1, request)).isEqualTo(PaymentOutcome.PENDING);
+
+        fixture.startGateway(0);
+
+        for (int count = 0; count < 200; count++) {
+            assertThat(fixture.submitPayment(1, request).refusal()).isNull();
+            fixture.simulation.runFor(Duration.ofMillis(10));
+        }
+        assertThat(fixture.submitPayment(1, request)).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
     @Test
     void committeeIsNotRefusedFromAnOutdatedRegistry() {
         fixture.gatewayMachines.forEach(SimulatedMachine::pause);

@@ -72,6 +72,10 @@ final class FingerprintCopier {
         this.incarnation = environment.getRandom().nextLong();
         this.startMillis = environment.getMonotonicMillis();
         this.isDiskNew = environment.getStorage().readSnapshot(MARKER_NAME).isPresent();
+        if (isDiskNew) {
+            // The log may hold one peer's copy, which the other peer must still be able to contest.
+            tables.forEach(FingerprintTable::clearLocalMarks);
+        }
         peers.forEach(peer -> statesByPeer.put(peer, PeerState.COPYING));
     }
 

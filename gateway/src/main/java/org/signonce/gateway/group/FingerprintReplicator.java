@@ -3,8 +3,11 @@ package org.signonce.gateway.group;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
@@ -27,6 +30,9 @@ final class FingerprintReplicator {
 
     private static final long KEEPALIVE_INTERVAL_MILLIS = 400;
     private static final long MIN_SILENCE_MILLIS = 1_000;
+    private static final int MAX_CONTRADICTIONS = 1 << 14;
+
+    private record Assignment(long key, long value) {}
 
     private final Environment environment;
     private final GroupMembership membership;
@@ -36,6 +42,9 @@ final class FingerprintReplicator {
 
     /** The peers that have not answered since all of them were silent. */
     private final Set<PeerStream> missingPeers = new HashSet<>();
+
+    /** The members that have streamed each assignment which contradicts the first table. */
+    private final SequencedMap<Assignment, Set<Integer>> membersByContradiction = new LinkedHashMap<>();
 
     private boolean isIsolated;
     private long isolationCount;
@@ -49,9 +58,10 @@ final class FingerprintReplicator {
                 membership.listPeerIndexes().stream().map(PeerStream::new).toList();
     }
 
-    void start() {
+    /** The tables change no value while {@code isLoaded} is false. */
+    void start(BooleanSupplier isLoaded) {
         environment.getNetwork().register(SHARE, (_, message, responder) -> {
-            handleMessage(message);
+            handleMessage(message, isLoaded.getAsBoolean());
             responder.respond(Empty.INSTANCE);
         });
         sendPeriodically();
@@ -89,7 +99,7 @@ final class FingerprintReplicator {
         environment.schedule(SEND_INTERVAL, this::sendPeriodically);
     }
 
-    private void handleMessage(FingerprintMessage message) {
+    private void handleMessage(FingerprintMessage message, boolean isLoaded) {
         detectIsolation();
         streams.stream()
                 .filter(stream -> stream.member == message.memberIndex())
@@ -99,8 +109,32 @@ final class FingerprintReplicator {
         for (int table = 0; table < Math.min(tables.size(), pages.size()); table++) {
             if (2 * table < epochs.length) {
                 tables.get(table).mergePage(epochs[2 * table + 1], pages.get(table), FingerprintTable.Source.STREAM);
+                if (table == 0 && isLoaded) {
+                    adoptMajorityValues(message.memberIndex(), pages.get(table));
+                }
             } else {
                 tables.get(table).putAllIfAbsent(pages.get(table));
+            }
+        }
+    }
+
+    /** Replaces an assignment that has lost a race, so that the winner keeps its majority if a disk is lost. */
+    private void adoptMajorityValues(int member, long[] keysAndValues) {
+        FingerprintTable table = tables.getFirst();
+        for (int index = 0; index < keysAndValues.length; index += 2) {
+            long key = keysAndValues[index];
+            long value = keysAndValues[index + 1];
+            long ownValue = table.get(key);
+            if (ownValue != value && ownValue != FingerprintTable.ABSENT && value != FingerprintTable.CONTESTED) {
+                Set<Integer> members =
+                        membersByContradiction.computeIfAbsent(new Assignment(key, value), _ -> new HashSet<>());
+                members.add(member);
+                if (2 * members.size() > membership.members().size()) {
+                    table.replaceValue(key, value);
+                }
+                if (membersByContradiction.size() > MAX_CONTRADICTIONS) {
+                    membersByContradiction.pollFirstEntry();
+                }
             }
         }
     }

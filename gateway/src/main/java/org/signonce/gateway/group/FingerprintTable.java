@@ -185,6 +185,12 @@ final class FingerprintTable {
         }
     }
 
+    /** Treats all present entries as merged from peers. */
+    void clearLocalMarks() {
+        older.localEntries.clear();
+        newer.localEntries.clear();
+    }
+
     int getGenerationCapacity() {
         return generationCapacity;
     }

@@ -66,7 +66,7 @@ public final class RecentSpends {
     }
 
     public void start() {
-        replicator.start();
+        replicator.start(copier::isLoaded);
         copier.start();
         paymentIdLog.writePeriodically();
     }

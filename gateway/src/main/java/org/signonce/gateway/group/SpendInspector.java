@@ -95,7 +95,7 @@ public final class SpendInspector {
         paymentIdQueries.addQuery(spend, callback);
     }
 
-    /** Finds out whether the outbox of any group may hold a certificate with which {@code spend} was accepted. */
+    /** Finds out whether the outbox of any group may hold a certificate of {@code spend}. */
     public void inspectOutboxes(Spend spend, Consumer<Verdict> callback) {
         certificateQueries.addQuery(spend, callback);
     }
@@ -115,18 +115,23 @@ public final class SpendInspector {
         return 2 * opposingCount >= members.size() ? Verdict.EXCLUDED : Verdict.UNKNOWN;
     }
 
-    /** An accepted certificate is on two members, so all but one member of each group must answer. */
+    /**
+     * A crash can leave a pending certificate on one member only, so all must answer. That member still knows the payment ID of a merchant's
+     * spend, but has forgotten a transfer. Older, accepted certificates are in the backlog of two members.
+     */
     private Verdict decideCertificate(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {
         if (answers.values().stream()
                 .anyMatch(answer -> answer.assignments().getValue(index) == claims.getValue(index))) {
             return Verdict.CHARGED;
         }
+        boolean isTransfer = claims.getKey(index) == claims.getValue(index);
         for (List<Endpoint> group : groups) {
             long clearCount = group.stream()
                     .map(answers::get)
                     .filter(answer -> answer != null && !answer.hasBacklog())
                     .count();
-            if (clearCount < Math.max(1, group.size() - 1)) {
+            if (!answers.keySet().containsAll(group)
+                    || clearCount < (isTransfer ? group.size() : Math.max(1, group.size() - 1))) {
                 return Verdict.UNKNOWN;
             }
         }

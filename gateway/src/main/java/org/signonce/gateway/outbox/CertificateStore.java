@@ -126,7 +126,9 @@ public final class CertificateStore {
 
     /** Returns whether this gateway may hold, or may have lost, an unsettled certificate that {@link RecentSpends} does not know. */
     public boolean hasBacklog() {
-        return !outbox.isRebuilt() || getBacklogAgeMillis() > MAX_REMEMBERED_BACKLOG_MILLIS;
+        return !outbox.isRebuilt()
+                || outbox.hasRecoveredEntries()
+                || getBacklogAgeMillis() > MAX_REMEMBERED_BACKLOG_MILLIS;
     }
 
     private long getTimeBoundMillis() {

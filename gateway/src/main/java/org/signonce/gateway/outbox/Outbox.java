@@ -265,6 +265,12 @@ public final class Outbox {
                 || !store.getIndexedIds(incarnation, nextSequence).isEmpty();
     }
 
+    /** Returns whether the oldest unfinished entry was read from this gateway's log or a peer's. */
+    boolean hasRecoveredEntries() {
+        OutboxEntry oldest = store.getOldestEntry();
+        return oldest != null && oldest.isRecovered();
+    }
+
     /** Returns the age of the oldest unfinished entry, given the current upper bound on ledger time. */
     public long getBacklogAgeMillis(long timeBoundMillis) {
         OutboxEntry oldest = store.getOldestEntry();
