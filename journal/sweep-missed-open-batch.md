@@ -6,9 +6,9 @@
 
 **Cause.** The account is debited at once, but the lock is listed only when its batch is sealed. Credits in transit are hidden in the same way.
 
-**Fix.** After an empty reading, a sweep waits until every partition has sealed the open batch, and reads again. The account's movement count must not have changed, which
-excludes a further top-up in between. It uses released methods only.
+**Fix.** After an empty reading, a sweep waits until every partition has sealed the open batch and the next, and reads again. The account's movement count must not have changed, which
+excludes a further top-up in between. It uses released methods only. The first fix waited for the open batch alone, and a tester showed that a refund is paid one batch later.
 
-**Cost.** The last sweep takes up to one batch interval longer, in TypeScript even beyond its timeout, and needs every partition.
+**Cost.** The last sweep takes up to two batch intervals longer, in TypeScript even beyond its timeout, and needs every partition.
 
-**Tests.** `WalletRespendTest.sweepFindsATopUpOfTheOpenBatch` and `sweepFindsACreditInTransit`, `wallet-sweep.test.ts`.
+**Tests.** `WalletRespendTest.sweepFindsATopUpOfTheOpenBatch`, `sweepFindsACreditInTransit` and `sweepFindsARefundThatIsPaidInTheNextBatch`, `wallet-sweep.test.ts`.

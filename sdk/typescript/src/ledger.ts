@@ -399,20 +399,20 @@ export class Ledger {
     return genesisTimeMillis + height * batchIntervalMillis;
   }
 
-  /** Resolves when every partition has sealed the batches of all operations so far, and so shows their locks and credits. */
-  async awaitOpenBatch(): Promise<void> {
+  /** Resolves when every partition shows the locks and credits of all operations so far. A refund is paid in the batch after its own. */
+  async awaitCredits(): Promise<void> {
     const partitions = this.#network.listPartitions();
     const closed = await Promise.all(
       partitions.map((partition) => this.#call(partition, METHODS.getTime, generateHex(32))),
     );
-    const openHeight = BigInt(Math.max(...closed.map(({ height }) => Number(height)))) + 1n;
+    const lastHeight = BigInt(Math.max(...closed.map(({ height }) => Number(height)))) + 2n;
     const deadline = new Deadline(
-      Math.min(MAX_TIMEOUT_MILLIS, 2 * Number(this.#network.batchIntervalMillis) + this.#timeoutMillis),
+      Math.min(MAX_TIMEOUT_MILLIS, 3 * Number(this.#network.batchIntervalMillis) + this.#timeoutMillis),
     );
     for (const partition of partitions) {
-      await retryUntil(`the batch with height=${openHeight}`, deadline, async () => {
-        const { signedHeader } = await this.#call(partition, METHODS.getStatus, openHeight, STATUS_POLL_MILLIS);
-        return signedHeader.header.height >= openHeight ? true : undefined;
+      await retryUntil(`the batch with height=${lastHeight}`, deadline, async () => {
+        const { signedHeader } = await this.#call(partition, METHODS.getStatus, lastHeight, STATUS_POLL_MILLIS);
+        return signedHeader.header.height >= lastHeight ? true : undefined;
       });
     }
   }

@@ -2,7 +2,7 @@ import { encode } from "./codec.js";
 import { computeHash } from "./crypto.js";
 import { MAX_RELEASE_ORDERS } from "./gateway.js";
 import { splitIntoChunks } from "./ledger.js";
-import { type Input, inputCodec, type ProvenLock } from "./objects.js";
+import { type Input, inputCodec, type ProvenLock, sumAmounts } from "./objects.js";
 import type { WalletContext } from "./wallet-context.js";
 import { type KnownSpend, type LiveLock, planRecovery } from "./wallet-recovery-plan.js";
 import type { Reading } from "./wallet-refresh.js";
@@ -33,6 +33,13 @@ function listHiddenRanges(state: WalletState, locks: readonly LiveLock[], spends
     );
 }
 
+/** A release does not name its batch. If one has ended since `reading`, the account's growth shows whether it was that one. */
+async function fetchCreditHeight(context: WalletContext, reading: Reading, amount: bigint): Promise<bigint> {
+  const { balance, reservedAmount, creditedHeight } = await context.ledger.getAccountDetails(context.owner);
+  const hasGrown = balance - reservedAmount - context.state.getSummary().available >= amount;
+  return hasGrown && creditedHeight > reading.creditedHeight ? creditedHeight : creditedHeight + 1n;
+}
+
 /** Returns the ranges that are not consumed yet. */
 async function orderReleases(
   context: WalletContext,
@@ -55,7 +62,7 @@ async function orderReleases(
     ({ provenLock }, index) =>
       outcomes[index] === "consumed" && !reading.fundsByCommittee.get(provenLock.lock.terms.committeeId)?.isCollecting,
   );
-  const height = reading.creditedHeight + 1n;
+  const height = credits.length === 0 ? 0n : await fetchCreditHeight(context, reading, sumAmounts(credits));
   await state.write(
     credits.map(({ lockId, offset, amount }) => state.releases.set(`${lockId}/${offset}`, { amount, height })),
   );

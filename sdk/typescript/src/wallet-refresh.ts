@@ -16,6 +16,7 @@ import { computeRecoveryDelayMillis } from "./wallet-clock.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
 import { WalletError } from "./wallet-error.js";
+import { recordFailure } from "./wallet-refunds.js";
 import { expireRequests } from "./wallet-requests.js";
 import {
   findOwnNewLock,
@@ -27,6 +28,7 @@ import {
   type WalletState,
 } from "./wallet-state.js";
 
+const MAX_READ_ATTEMPTS = 3;
 const RETENTION_MILLIS = 24n * 3_600_000n;
 const PAYING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "claimed"];
 const CONSUMING_OUTCOMES: readonly (LedgerOutcome | undefined)[] = ["settled", "settled_to_account", "returned"];
@@ -70,7 +72,7 @@ export class Refresh {
    * locks for a credit that the account did not include. All answers are applied in one turn, so no balance counts a coin
    * twice.
    */
-  async run(): Promise<Reading> {
+  async run(remainingAttempts = MAX_READ_ATTEMPTS): Promise<Reading> {
     const { state, ledger } = this;
     const [timeMillis, totalOwed] = await Promise.all([ledger.getTimeMillis(), ledger.getOwedAmount(this.owner)]);
     await state.write([
@@ -91,6 +93,9 @@ export class Refresh {
     const statuses = await this.#fetchLocks();
     const records = [...state.payments.entries].filter(([, record]) => record.state !== "resolved");
     const details = await ledger.getSpendDetails(records.map(([, record]) => getSpend(record)));
+    if (remainingAttempts > 1 && (await this.#haveReturnsChanged(statuses, fundsByCommittee))) {
+      return this.run(remainingAttempts - 1);
+    }
     const spends = records.map(([key, record], index) => {
       const spendDetails = details[index] as SpendDetails;
       const isCollecting = fundsByCommittee.get(getSpend(record).committeeId)?.isCollecting ?? false;
@@ -139,6 +144,20 @@ export class Refresh {
       certifiedKeys: new Set(spends.flatMap(({ key, details }) => (details.certificate ? key : []))),
       voidedKeys: new Set(spends.flatMap(({ key, details }) => (details.reversal ? key : []))),
     };
+  }
+
+  /** Coins that have left a lock since the last reading may have reached the return balance after `earlierFunds`. */
+  async #haveReturnsChanged(statuses: readonly LockStatus[], earlierFunds: Map<number, Funds>): Promise<boolean> {
+    const changedLocks = statuses.filter(({ lock, spentAmount }) => {
+      const { settledRanges, hiddenAmount } = this.state.getProgress(computeLockId(this.network.networkId, lock));
+      return spentAmount !== sumIntervals(settledRanges) - hiddenAmount;
+    });
+    for (const committeeId of new Set(changedLocks.map(({ lock }) => lock.terms.committeeId))) {
+      const earlier = earlierFunds.get(committeeId);
+      if (!earlier?.isCollecting) continue;
+      if ((await this.context.arrivals.readFunds(committeeId)).returnedTotal !== earlier.returnedTotal) return true;
+    }
+    return false;
   }
 
   /** A held lock is absent from the listing if it is closed, or if the batch that creates it has not ended. */
@@ -212,7 +231,7 @@ export class Refresh {
     const spendId = computeSpendId(this.network.networkId, spend);
     if (reachesPayee(details)) return this.state.history.setStatus(spendId, "completed");
     const hasFailed = details.reversal !== undefined || sumUnspentCoins(this.state, spend) < sumAmounts(spend.inputs);
-    return hasFailed ? this.state.history.setStatus(spendId, "failed") : [];
+    return hasFailed ? recordFailure(this.context, spendId) : [];
   }
 
   /** A restored lock gets its proof, and so can pay, only when the guarantors have told its offset. */

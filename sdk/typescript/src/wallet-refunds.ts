@@ -1,6 +1,8 @@
+import type { Hex } from "./codec.js";
 import { computeHash } from "./crypto.js";
 import { splitIntoChunks } from "./ledger.js";
 import type { Spend } from "./objects.js";
+import type { Change } from "./store.js";
 import { CallError } from "./transport.js";
 import type { WalletContext } from "./wallet-context.js";
 import { type HistoryEntry, MAX_HISTORY_LENGTH } from "./wallet-history.js";
@@ -8,11 +10,21 @@ import { type HistoryEntry, MAX_HISTORY_LENGTH } from "./wallet-history.js";
 const CHUNK_SIZE = 64;
 const LOOKUP_TIMEOUT_MILLIS = 5_000;
 
+function computeRefundId({ network }: WalletContext, spendId: Hex): Hex {
+  return computeHash(network.networkId, "wallet/refund", spendId);
+}
+
+/** A failed or reversed spend costs nothing, so its earlier refund no longer counts either. */
+export function recordFailure(context: WalletContext, spendId: Hex): Change[] {
+  return [spendId, computeRefundId(context, spendId)].flatMap((id) => context.state.history.setStatus(id, "failed"));
+}
+
 /**
  * After money has arrived, adds the refunds and late reversals of all listed payments to the history, newest first. Old payments
  * may need the ledger's archive, so a lookup that fails is left to the next call.
  */
-export async function recordRefunds({ ledger, network, state }: WalletContext): Promise<void> {
+export async function recordRefunds(context: WalletContext): Promise<void> {
+  const { ledger, state } = context;
   const { history, refundScans } = state;
   if (refundScans.entries.size === 0) return;
   const payments = history
@@ -27,9 +39,8 @@ export async function recordRefunds({ ledger, network, state }: WalletContext): 
     if (details === undefined) return;
     const changes = details.flatMap(({ reversal, refundedAmount: amount }, index) => {
       const { id: spendId, counterparty } = chunk[index] as HistoryEntry;
-      const id = computeHash(network.networkId, "wallet/refund", spendId);
-      // A reversed payment costs nothing, so its earlier refund no longer counts either.
-      if (reversal !== undefined) return [spendId, id].flatMap((entryId) => history.setStatus(entryId, "failed"));
+      if (reversal !== undefined) return recordFailure(context, spendId);
+      const id = computeRefundId(context, spendId);
       return amount === 0n ? [] : history.addEntry({ id, kind: "refund", status: "completed", amount, counterparty });
     });
     await state.write(changes);

@@ -40,13 +40,13 @@ function sumFunds(context: WalletContext): bigint {
 }
 
 /**
- * No query shows a top-up or a credit in transit until its batch is sealed, so this reads the funds again after the open batch. A
+ * No query shows a top-up or a credit in transit until its batch is sealed, so this reads the funds again after those batches. A
  * further top-up in the meantime would be a new movement of the account.
  */
 async function verifyEmptyWallet({ context, synchronize }: TransferSender): Promise<boolean> {
   const { ledger, owner } = context;
   const movementCount = await ledger.getMovementCount(owner);
-  await ledger.awaitOpenBatch();
+  await ledger.awaitCredits();
   await synchronize();
   return sumFunds(context) === 0n && (await ledger.getMovementCount(owner)) === movementCount;
 }

@@ -84,3 +84,21 @@ test("returned coins are no received transfer after a crash while they are locke
   assert.equal((await restarted.synchronize()).spendable, 280n);
   assert.deepEqual(listEntries(restarted, "received"), []);
 });
+
+test("the reversal of a partly refunded tap fails its refund too", async (context) => {
+  const { wallet, transport } = await createWallet(context, 5_000n);
+  transport.submit(await wallet.pay(createInvoice(1_000n)));
+  const details = createDetails({ certificate: { outcome: "settled", height: 1n }, refundedAmount: 720n });
+  transport.handlers[GET_SPEND_DETAILS] = (spends: Spend[]) => spends.map(() => details);
+  transport.handlers[GET_ACCOUNT_DETAILS] = () => ({ ...EMPTY_ACCOUNT, balance: details.refundedAmount });
+  await wallet.synchronize();
+  assert.deepEqual(listEntries(wallet, "refund"), ["720 completed"]);
+
+  Object.assign(details, { reversal: { outcome: "applied", height: 2n }, refundedAmount: 1_000n });
+  await wallet.synchronize();
+
+  assert.deepEqual(
+    [...listEntries(wallet, "payment"), ...listEntries(wallet, "refund")],
+    ["1000 failed", "720 failed"],
+  );
+});

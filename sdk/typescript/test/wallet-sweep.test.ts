@@ -1,7 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ANCHORS } from "./vectors.js";
-import { createLockStatus, createWallet } from "./wallet-fixtures.js";
+import {
+  createLockStatus,
+  createWallet,
+  EMPTY_ACCOUNT,
+  GET_ACCOUNT_DETAILS,
+  SUBMIT_OPERATIONS,
+} from "./wallet-fixtures.js";
 
 for (const topUpBatchNumber of [1, 2]) {
   test(`a sweep moves a top-up that the ledger lists only after topUpBatchNumber=${topUpBatchNumber}`, async (context) => {
@@ -18,3 +24,16 @@ for (const topUpBatchNumber of [1, 2]) {
     assert.deepEqual(await wallet.sweep(ANCHORS.ledgerKey), { sentAmount: 5_100n, remainingAmount: 0n });
   });
 }
+
+test("a sweep moves a refund that is paid in the batch after the open one", async (context) => {
+  const { wallet, transport } = await createWallet(context);
+  const sealBatches = context.mock.method(transport, "sealBatches");
+  const runOperation = context.mock.fn(transport.handlers[SUBMIT_OPERATIONS]);
+  transport.handlers[SUBMIT_OPERATIONS] = runOperation;
+  transport.handlers[GET_ACCOUNT_DETAILS] = () => ({
+    ...EMPTY_ACCOUNT,
+    balance: sealBatches.mock.callCount() >= 2 && runOperation.mock.callCount() === 0 ? 700n : 0n,
+  });
+
+  assert.deepEqual(await wallet.sweep(ANCHORS.ledgerKey), { sentAmount: 700n, remainingAmount: 0n });
+});

@@ -69,12 +69,12 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
     }
 
     /**
-     * No query shows a top-up or a credit in transit until its batch is sealed, so this reads the funds again after the open batch.
+     * No query shows a top-up or a credit in transit until its batch is sealed, so this reads the funds again after those batches.
      * A further top-up in the meantime would be a new movement of the account.
      */
     private CompletableFuture<Boolean> verifyEmptyWallet() {
         return fetchMovementCount()
-                .thenCompose(earlierCount -> awaitOpenBatch()
+                .thenCompose(earlierCount -> awaitCredits()
                         .thenCompose(_ -> refresher.refresh())
                         .thenCompose(_ -> fetchMovementCount())
                         .thenApply(count ->
@@ -90,11 +90,12 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
                 .thenApply(MovementPage::newestIndex);
     }
 
-    private CompletableFuture<List<PartitionStatus>> awaitOpenBatch() {
+    /** A refund of the open batch is paid in the next one. */
+    private CompletableFuture<List<PartitionStatus>> awaitCredits() {
         LedgerClient ledger = context.ledger();
         return callEachPartition(ledger::getClosedHeight)
                 .thenCompose(heights -> this.<PartitionStatus>callEachPartition((partition, callback) ->
-                        ledger.awaitSealed(partition, Collections.max(heights) + 1, callback)));
+                        ledger.awaitSealed(partition, Collections.max(heights) + 2, callback)));
     }
 
     private <R> CompletableFuture<List<R>> callEachPartition(BiConsumer<Integer, Consumer<CallResult<R>>> starter) {

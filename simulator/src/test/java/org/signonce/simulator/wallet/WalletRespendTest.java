@@ -23,6 +23,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.simulated.Message;
+import org.signonce.simulator.network.NetworkScenario;
 
 /** Funds that arrive pay at once, in simulated time, with two committees and 20 batches to a confirmation. */
 class WalletRespendTest {
@@ -217,6 +218,21 @@ class WalletRespendTest {
         assertThat(shop.await(restored.wallet.getHistory(10)))
                 .extracting(entry -> entry.kind() + " " + entry.amount() + " " + entry.counterparty())
                 .containsExactly("TRANSFER_SENT 500 " + alice.key.getPublicKey());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void sweepFindsARefundThatIsPaidInTheNextBatch(long seed) {
+        Shop other = Shop.createWithCommittees(seed, 5, 7, 2, 1);
+        Shop.Device lost = other.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Spend spend = lost.payAccepted(1_000).spend();
+        lost.machine.kill();
+        other.simulation.runFor(Duration.ofMillis(2 * NetworkScenario.ACCEPT_MARGIN_MILLIS));
+        Shop.Device restored = other.restoreWallet(lost.key, Shop.MANUAL);
+        other.ledger.submitOperation(new Operation.Refund(spend, 700), other.merchantKey);
+
+        assertThat(other.await(restored.wallet.sweep(other.merchantKey.getPublicKey())))
+                .isEqualTo(new Sweep(700, 0, List.of()));
     }
 
     private void refund(Spend spend, long amount) {
