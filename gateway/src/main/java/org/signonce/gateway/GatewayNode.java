@@ -144,11 +144,11 @@ public final class GatewayNode implements Node {
         EarlyReversals earlyReversals = new EarlyReversals(environment, ledger);
         SpendInspector inspector =
                 new SpendInspector(environment, directory, membership, recentSpends, certificates::hasBacklog);
-        int acquirerGroupCount = (int) directory.gatewayGroups().stream()
+        List<NetworkDirectory.GatewayGroup> acquirerGroups = directory.gatewayGroups().stream()
                 .filter(group -> group.members().getFirst().organization().equals(self.organization()))
-                .count();
+                .toList();
         PaymentIdFetcher paymentIds =
-                new PaymentIdFetcher(environment, ledger, recentSpends, merchants, acquirerGroupCount);
+                new PaymentIdFetcher(environment, ledger, recentSpends, merchants, acquirerGroups.size());
         PaymentService payments = new PaymentService(
                 environment,
                 config,
@@ -176,7 +176,11 @@ public final class GatewayNode implements Node {
                         admission,
                         recentSpends,
                         merchants,
-                        releases));
+                        releases,
+                        acquirerGroups.stream()
+                                .flatMap(group -> group.members().stream())
+                                .filter(gateway -> !members.contains(gateway))
+                                .toList()));
         SettlementService settlements = new SettlementService(
                 environment, networkId, authorizer, secrets.reversalKeySource(), ledger, reversalService);
         components = new Components(

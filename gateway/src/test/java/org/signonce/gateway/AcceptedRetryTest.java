@@ -100,6 +100,20 @@ class AcceptedRetryTest {
     }
 
     @Test
+    void retryIsAcceptedByAGroupThatHasAssignedItsPaymentIdToAReversedSpend() {
+        assertThat(submitAt(OTHER_GROUP, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.reversePayment(OTHER_GROUP, new ReversalRequest(fixture.terminal, payment));
+        Payment second = payer.signAgain(payment);
+        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(2);
+
+        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(submitAt(OTHER_GROUP, payer.signAgain(payment)).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        fixture.gatewayMachines.subList(0, 3).forEach(machine -> machine.kill());
+        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.PENDING);
+    }
+
+    @Test
     void secondSpendForAPaymentIdIsNotAcceptedByAnotherGroup() {
         assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
 

@@ -7,6 +7,7 @@ import static org.signonce.gateway.GatewayFixture.PRICE;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.RefundRequest;
@@ -209,6 +211,31 @@ class GatewayReversalTest {
         fixture.runBatches(3);
 
         assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 400})
+    void anotherGroupCompletesTheReversalsOfAGroupThatReachesNoGuarantor(int tapCount) {
+        GatewayFixture groups = new GatewayFixture(23, Map.of(), 2);
+        Payer owner = groups.createPayer();
+        for (int index = 0; index < 3; index++) {
+            for (ScriptedGuarantor guarantor : groups.guarantors) {
+                groups.simulation.getNetwork().blockLink(groups.getGateway(index), guarantor.endpoint);
+            }
+        }
+        List<NamedReversal> reversals = Stream.generate(() ->
+                        NamedReversal.ofCheckedSpend(new ReversalRequest(groups.terminal, owner.signPayment()), false))
+                .limit(tapCount)
+                .toList();
+
+        groups.client.reverseTaps(
+                groups.getGateway(0),
+                reversals,
+                GatewayFixture.LONG_TIMEOUT,
+                (_, outcome) -> assertThat(outcome.isReversed()).isTrue());
+        groups.runBatches(15);
+
+        assertThat(groups.getBalance(owner.key)).isEqualTo(tapCount * PRICE);
     }
 
     @Test

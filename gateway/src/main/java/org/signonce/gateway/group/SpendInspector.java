@@ -78,9 +78,9 @@ public final class SpendInspector {
                 .map(NetworkDirectory.GatewayGroup::members)
                 .filter(group -> group.getFirst().organization().equals(self.organization()))
                 .toList();
-        this.paymentIdQueries = new QueryQueue(members, this::decidePaymentId);
-        this.certificateQueries =
-                new QueryQueue(groups.stream().flatMap(List::stream).toList(), this::decideCertificate);
+        List<Endpoint> gateways = groups.stream().flatMap(List::stream).toList();
+        this.paymentIdQueries = new QueryQueue(gateways, this::decidePaymentId);
+        this.certificateQueries = new QueryQueue(gateways, this::decideCertificate);
     }
 
     public void start() {
@@ -90,7 +90,7 @@ public final class SpendInspector {
                         INSPECT, (_, claims, responder) -> inspectLocally(claims, result -> result.sendTo(responder)));
     }
 
-    /** Finds the spend to which a majority of the group has assigned the payment ID of {@code spend}, and adopts that assignment. */
+    /** Finds the spend to which a majority of the group has assigned the payment ID of {@code spend}, and adopts that assignment. A spend that another group has assigned is not excluded. */
     public void inspectPaymentId(Spend spend, Consumer<Verdict> callback) {
         paymentIdQueries.addQuery(spend, callback);
     }
@@ -101,7 +101,32 @@ public final class SpendInspector {
     }
 
     private Verdict decidePaymentId(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {
-        List<Long> values = answers.values().stream()
+        Verdict verdict = decideInOwnGroup(claims, index, answers);
+        for (List<Endpoint> group : groups) {
+            if (!group.equals(members)) {
+                List<Long> values = group.stream()
+                        .map(answers::get)
+                        .filter(Objects::nonNull)
+                        .map(answer -> answer.assignments().getValue(index))
+                        .toList();
+                int matchCount = Collections.frequency(values, claims.getValue(index));
+                int opposingCount =
+                        values.size() - matchCount - Collections.frequency(values, FingerprintTable.CONTESTED);
+                if (2 * matchCount > group.size()) {
+                    return Verdict.CHARGED;
+                }
+                if (verdict == Verdict.EXCLUDED && 2 * opposingCount < group.size()) {
+                    verdict = Verdict.UNKNOWN;
+                }
+            }
+        }
+        return verdict;
+    }
+
+    private Verdict decideInOwnGroup(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {
+        List<Long> values = members.stream()
+                .map(answers::get)
+                .filter(Objects::nonNull)
                 .map(answer -> answer.assignments().getValue(index))
                 .filter(value -> value != FingerprintTable.ABSENT && value != FingerprintTable.CONTESTED)
                 .toList();

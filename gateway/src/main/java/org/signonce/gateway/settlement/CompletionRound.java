@@ -15,6 +15,7 @@ import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.ReleaseOutcome;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
@@ -46,7 +47,8 @@ final class CompletionRound {
             LedgerClient ledger,
             LockFetcher locks,
             CertificateStore certificates,
-            ReleaseService releases) {
+            ReleaseService releases,
+            CompletionForwarder forwarder) {
         Counter getAbandonedCounter(RefusalCode reason) {
             return environment
                     .getMetrics()
@@ -178,6 +180,10 @@ final class CompletionRound {
                 refused.finalRefusalCount() > 0 ? Obstacle.Kind.CONTESTED : Obstacle.Kind.OPERATORS,
                 refused.answeredMembers());
         boolean isRetryable = refused.code().isRetryable();
+        if (isRetryable && request.needsCertificate && !request.hasQuorumOfAnswers) {
+            context.forwarder.addReversal(
+                    reversal, new CompletionRequest(request.payment.signedSpend(), request.payment.locks()));
+        }
         boolean isContested = request.needsCertificate
                 && refused.finalRefusalCount() > 0
                 && (isRetryable

@@ -108,6 +108,9 @@ final class Reversal {
     @Nullable
     Obstacle obstacle;
 
+    /** Whether the {@link CompletionForwarder} has taken it. */
+    boolean isForwarded;
+
     private final List<Runnable> listeners = new ArrayList<>(0);
     private State state = State.QUEUED;
     private Goal goal = Goal.COMPLETION;

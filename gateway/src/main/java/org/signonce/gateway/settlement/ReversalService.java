@@ -25,6 +25,7 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Reverses payments and completes voided spends, independently of the transport. Used on the event loop.
@@ -59,7 +60,8 @@ public final class ReversalService {
             AdmissionControl admission,
             RecentSpends recentSpends,
             MerchantRegistry merchants,
-            ReleaseService releases) {}
+            ReleaseService releases,
+            List<Endpoint> otherGroupGateways) {}
 
     public ReversalService(Environment environment, Dependencies dependencies) {
         this.environment = environment;
@@ -71,7 +73,8 @@ public final class ReversalService {
                 dependencies.ledger,
                 new LockFetcher(dependencies.ledger),
                 dependencies.certificates,
-                dependencies.releases);
+                dependencies.releases,
+                new CompletionForwarder(environment, dependencies.otherGroupGateways));
         this.completer = new SpendCompleter(
                 dependencies.networkId, roundContext, dependencies.completionOutbox, dependencies.admission, table);
         this.submitter = new ReversalSubmitter(environment, dependencies, table, completer);

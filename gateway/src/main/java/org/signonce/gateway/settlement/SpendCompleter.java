@@ -178,6 +178,7 @@ final class SpendCompleter implements Outbox.Processor {
         if (batch != null && --batch.unfinishedCount == 0) {
             outbox.release(batch.entry);
         }
+        roundContext.forwarder().removeReversal(reversal);
         inheritedCount -= reversal.isInherited() ? 1 : 0;
         table.finishReversal(reversal, isCompleted);
     }
