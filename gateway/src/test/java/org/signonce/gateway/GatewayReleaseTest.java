@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.ledger.LedgerConfig;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.TestNetwork;
@@ -23,7 +24,10 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.config.Json;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.simulated.DelayRange;
+import org.signonce.runtime.simulated.Message;
 
 /** Releases at 5-of-7, for completions and for wallets. */
 class GatewayReleaseTest {
@@ -78,6 +82,40 @@ class GatewayReleaseTest {
         assertThat(releaseCoins(signOrder(payer.key, 0))).isEqualTo(ReleaseOutcome.CONSUMED);
 
         assertThat(getSpentAmount()).isEqualTo(GatewayFixture.PRICE);
+    }
+
+    @Test
+    void releasesThatAnOverloadedLedgerRefusesAreRepeatedWithoutWaitingForSilentOperators() {
+        fixture.stopLedger();
+        fixture.ledgerConfig = Json.applyOverrides(
+                "test",
+                fixture.ledgerConfig,
+                Json.getMapper().createObjectNode().put("max_backlog_bytes", 2 << 10),
+                LedgerConfig.class);
+        fixture.startLedger();
+        fixture.runBatches(3);
+        fixture.setBehavior(Behavior.SILENT, 5, 6);
+        fixture.ledgerMachines.forEach(machine -> machine.setDiskLatency(DelayRange.ofMillis(150, 150)));
+        List<Message> refusals = new ArrayList<>();
+        fixture.simulation.getNetwork().addObserver(message -> {
+            if (message.hasMethod(LedgerMethods.SUBMIT_RELEASES) && message.reply() instanceof CallResult.Failure) {
+                refusals.add(message);
+            }
+        });
+        List<ReleaseOutcome> outcomes = new ArrayList<>();
+
+        for (int index = 0; index < 5; index++) {
+            fixture.client.releaseCoins(
+                    fixture.getGateway(0),
+                    List.of(signOrder(payer.key, index * GatewayFixture.PRICE)),
+                    GatewayFixture.LONG_TIMEOUT,
+                    (_, outcome) -> outcomes.add(outcome));
+            fixture.simulation.runFor(Duration.ofMillis(50));
+        }
+        fixture.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(refusals).isNotEmpty();
+        assertThat(outcomes).hasSize(5).containsOnly(ReleaseOutcome.CONSUMED);
     }
 
     @Test

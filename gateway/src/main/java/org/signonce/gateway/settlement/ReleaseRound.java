@@ -26,6 +26,7 @@ import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -189,7 +190,7 @@ final class ReleaseRound {
     }
 
     private void handleAnswers(PublicKey operator, List<Task> asked, Map<Integer, StatementAnswer> answers) {
-        boolean canRetry = context.environment.getMonotonicMillis() + RETRY_DELAY.toMillis() < deadlineMillis;
+        boolean canRetry = canRetry();
         List<Task> retried = new ArrayList<>();
         List<CoinRelease> reports = new ArrayList<>();
         answers.forEach((index, answer) -> {
@@ -211,6 +212,10 @@ final class ReleaseRound {
             context.environment.schedule(RETRY_DELAY, () -> askOperator(operator, retried));
         }
         advanceTasks();
+    }
+
+    private boolean canRetry() {
+        return context.environment.getMonotonicMillis() + RETRY_DELAY.toMillis() < deadlineMillis;
     }
 
     private void advanceTasks() {
@@ -242,6 +247,12 @@ final class ReleaseRound {
                 .flatMap(task -> task.createReleases(task.answers).stream())
                 .toList();
         context.ledger.submitReleases(releases, result -> {
+            if (result instanceof CallResult.Failure<List<Decision>> failure
+                    && failure.code() == ErrorCode.OVERLOADED
+                    && canRetry()) {
+                context.environment.schedule(RETRY_DELAY, () -> submitReleases(submitted));
+                return;
+            }
             List<Decision> decisions =
                     result instanceof CallResult.Success<List<Decision>> success ? success.value() : List.of();
             int firstIndex = 0;
