@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
@@ -169,5 +171,20 @@ class LockStateTest {
                 .limit(2L * random.nextInt(20))
                 .sorted()
                 .toArray());
+    }
+
+    /** A primary logged the spend without voting and failed, and its successor released the coins. */
+    @Test
+    void unionOfASpendAndAReleaseStillDeniesOtherSpends() {
+        LockState successor = new LockState();
+        state.addRecord(0, 100, Hash.createRandom(random), 1_000);
+        successor.addRecord(0, 100, Statement.RELEASED, 1_007);
+
+        state.addAll(successor);
+
+        assertThat(state.conflictsWith(0, 100, Hash.createRandom(random))).isTrue();
+        ExpectedFailure.expectFailure(
+                "replicas with different records merge into an interval, which no statement lists",
+                () -> assertThat(state.findOverlappingSpend(0, 100)).isNotNull());
     }
 }

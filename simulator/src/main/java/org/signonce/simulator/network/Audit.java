@@ -5,9 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.wallet.Balance;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.api.ledger.SealedBatch;
@@ -59,11 +62,28 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
                             : "liveness: a claim window does not end");
         }
         blockingLedger.awaitBatches(2);
-        boolean hasClaim = ledger.getDecidedSpends().stream()
-                .anyMatch(decided -> decided.decision().outcome() == Outcome.CLAIMED);
-        testbed.awaitMatch(
-                FaultHistory.RECOVERY_TIME,
-                () -> !hasClaim || votes.hasEvidence() ? null : "P2: a claim has no evidence");
+        testbed.awaitMatch(FaultHistory.RECOVERY_TIME, this::describeClaimWithoutEvidence);
+    }
+
+    /** Two certificates of the same coins share at least 2k - n voters. */
+    private @Nullable String describeClaimWithoutEvidence() {
+        List<Spend> certified = ledger.getDecidedSpends().stream()
+                .map(ReceiptMonitor.DecidedSpend::spend)
+                .toList();
+        for (ReceiptMonitor.DecidedSpend claim : ledger.getDecidedSpends()) {
+            if (claim.decision().outcome() == Outcome.CLAIMED) {
+                long namedCount = testbed.listColluders().stream()
+                        .filter(operator -> certified.stream()
+                                .filter(claim.spend()::conflictsWith)
+                                .anyMatch(other -> votes.evidenceDeadlines.hasEvidence(operator, claim.spend(), other)))
+                        .count();
+                if (namedCount < testbed.scenario.operators().getQuorumOverlap()) {
+                    return "P2: the claim of spend %s has evidence against %d operators"
+                            .formatted(claim.spend().id(), namedCount);
+                }
+            }
+        }
+        return null;
     }
 
     private SpendAudit readSpends(Predicate<Spend> condition) {
@@ -92,7 +112,7 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
     /** Requires that each device shows every coin, and can use all coins except those that may be stranded. */
     private @Nullable String describeWalletMismatch(Shopper shopper) {
         long funds = blockingLedger.sumFunds(shopper.getKey());
-        long allowedAmount = getStrandingAllowance(shopper);
+        long allowedAmount = Math.min(getStrandingAllowance(shopper), countBlockedCoins(shopper));
         List<Balance> balances = shopper.listBalances();
         shopper.refreshWallets();
         long strandedAmount = 0;
@@ -111,6 +131,26 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
         }
         testbed.counters.add("stranded_coins", strandedAmount);
         return null;
+    }
+
+    /** Returns how many unspent coins of {@code shopper} no release can return. */
+    private long countBlockedCoins(Shopper shopper) {
+        List<Input> signedRanges = votes.listRequestedSpends().stream()
+                .filter(spend -> spend.owner().equals(shopper.getKey()))
+                .flatMap(spend -> spend.inputs().stream())
+                .toList();
+        long count = 0;
+        for (LockStatus status : blockingLedger.listLocks(shopper.getKey())) {
+            Hash lockId = status.lock().computeId(testbed.networkId);
+            int committeeId = status.lock().committeeId();
+            count += testbed.scenario.operators().hasHonestQuorum(committeeId)
+                    ? LongStream.of(ReturnMonitor.listUnspentCoins(status, lockId, signedRanges))
+                            .filter(coin -> votes.records.isBlocked(
+                                    committeeId, lockId, coin, spendId -> !ledger.isReversed(spendId)))
+                            .count()
+                    : status.getUnspentAmount();
+        }
+        return count;
     }
 
     /** Returns how many coins may still wait for their fallback time at the end of the run. */

@@ -168,6 +168,11 @@ public final class BlockingLedger {
         return locks;
     }
 
+    /** Passes the live locks of the owner and committee of {@code spend} to {@code callback}, without running the simulation. */
+    void fetchLocks(Spend spend, Consumer<List<LockStatus>> callback) {
+        ledger.getLocks(spend.committeeId(), spend.owner(), result -> callback.accept(result.getOrThrow()));
+    }
+
     private <T> T awaitResult(Consumer<Consumer<CallResult<T>>> call) {
         CallResult<T> result = testbed.simulation.await(call);
         testbed.require(result instanceof CallResult.Success, () -> "liveness: the ledger answered " + result);

@@ -43,12 +43,12 @@ final class FaultInjector {
 
     void start() {
         if (testbed.scenario.faults().isEmpty()) {
-            // Deadlines are checked only in runs without faults, and must hold with one watchtower dead.
-            if (testbed.random.nextBoolean()) {
-                Host watchtower = testbed.drawElement(listGroup("watchtower"));
-                watchtower.machine.kill();
-                watchtower.beginOutage();
-                testbed.simulation.schedule(Duration.ofMillis(NetworkScenario.TRAFFIC_MILLIS), watchtower::endOutage);
+            // Without random faults the deadlines start at once, and must hold with one node down.
+            if (testbed.stoppedHostName != null) {
+                stopDuringTraffic(testbed.listHosts(endpoint -> endpoint.host().equals(testbed.stoppedHostName))
+                        .getFirst());
+            } else if (testbed.random.nextBoolean()) {
+                stopDuringTraffic(testbed.drawElement(listGroup("watchtower")));
             }
             return;
         }
@@ -66,6 +66,12 @@ final class FaultInjector {
                 testbed.counters.increment("fault", kind);
             }
         });
+    }
+
+    private void stopDuringTraffic(Host host) {
+        host.machine.kill();
+        host.beginOutage();
+        testbed.simulation.schedule(Duration.ofMillis(NetworkScenario.TRAFFIC_MILLIS), host::endOutage);
     }
 
     /** Draws the group first, so that the many guarantor nodes do not receive most faults. */

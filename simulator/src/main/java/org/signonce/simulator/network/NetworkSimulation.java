@@ -50,7 +50,7 @@ public final class NetworkSimulation {
                 new Shopper(
                         testbed, 1, testbed.random.nextInt(3) == 0 ? Shopper.Usage.TWO_DEVICES : Shopper.Usage.INTACT),
                 new Shopper(testbed, 2, Shopper.Usage.INTACT));
-        returns = new ReturnMonitor(testbed, votes, receipts, shoppers);
+        returns = new ReturnMonitor(testbed, votes.records, receipts, blockingLedger, shoppers);
         for (int index = 0; index < 2; index++) {
             Merchant merchant = new Merchant(testbed, index);
             merchants.add(merchant);
@@ -132,9 +132,7 @@ public final class NetworkSimulation {
         List<Shopper> fundedShoppers = shoppers.subList(testbed.random.nextInt(4) == 0 ? 1 : 0, shoppers.size());
         testbed.awaitMatch(RECOVERY_TIMEOUT, () -> {
             fundedShoppers.forEach(Shopper::synchronizeWallets);
-            return fundedShoppers.stream()
-                            .flatMap(shopper -> shopper.listBalances().stream())
-                            .allMatch(balance -> balance.spendable() > 0)
+            return fundedShoppers.stream().allMatch(Shopper::hasLockedFunds)
                     ? null
                     : "liveness: a wallet does not lock its funds";
         });

@@ -62,6 +62,10 @@ final class ReceiptMonitor {
                 && reversedSpendIds.contains(spend.id());
     }
 
+    boolean isReversed(Hash spendId) {
+        return reversedSpendIds.contains(spendId);
+    }
+
     boolean isDecided(Spend spend) {
         return decidedSpends.containsKey(spend.id());
     }
@@ -165,6 +169,10 @@ final class ReceiptMonitor {
             DecidedSpend earlier = decidedSpends.putIfAbsent(spend.id(), decided);
             if (earlier == null) {
                 checkFirstDecision(decided);
+                certificates
+                        .get(index)
+                        .votes()
+                        .forEach(vote -> votes.evidenceDeadlines.addShownVote(vote.operator(), spend));
             } else {
                 testbed.require(
                         earlier.decision().equals(decision),

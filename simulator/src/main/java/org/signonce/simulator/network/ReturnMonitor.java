@@ -3,26 +3,37 @@ package org.signonce.simulator.network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.crypto.Hash;
 
-/** Checks that the ledger has the reversal and the certificate of an honest shopper's failed tap in time. */
+/** Checks that each coin of an honest shopper's failed tap is back in time, unless no release can return it. */
 final class ReturnMonitor {
     private static final Duration TWO_BATCHES = Duration.ofMillis(2 * NetworkScenario.BATCH_INTERVAL_MILLIS);
 
     private final Testbed testbed;
-    private final VoteMonitor votes;
+    private final RecordMonitor records;
+    private final BlockingLedger blockingLedger;
     private final ReceiptMonitor ledger;
     private final List<Shopper> shoppers;
     private final List<Payment> waitingPayments = new ArrayList<>();
     private boolean isRecovered;
     private int openDeadlineCount;
 
-    ReturnMonitor(Testbed testbed, VoteMonitor votes, ReceiptMonitor ledger, List<Shopper> shoppers) {
+    ReturnMonitor(
+            Testbed testbed,
+            RecordMonitor records,
+            ReceiptMonitor ledger,
+            BlockingLedger blockingLedger,
+            List<Shopper> shoppers) {
         this.shoppers = shoppers;
         this.testbed = testbed;
-        this.votes = votes;
+        this.records = records;
+        this.blockingLedger = blockingLedger;
         this.ledger = ledger;
     }
 
@@ -32,9 +43,10 @@ final class ReturnMonitor {
             return;
         }
         if (testbed.scenario.faults().isEmpty()
+                && testbed.stoppedHostName == null
                 && testbed.scenario.operators().behavior() != NetworkScenario.Behavior.ERRATIC) {
             scheduleCheck(payment, TWO_BATCHES);
-        } else if (isRecovered) {
+        } else if (isRecovered || testbed.scenario.faults().isEmpty()) {
             scheduleCheck(payment, FaultHistory.RECOVERY_TIME);
         } else {
             waitingPayments.add(payment);
@@ -55,34 +67,60 @@ final class ReturnMonitor {
     private void scheduleCheck(Payment payment, Duration deadline) {
         openDeadlineCount++;
         testbed.simulation.schedule(deadline, () -> {
-            openDeadlineCount--;
-            testbed.counters.increment("failed_tap." + classifyTap(payment, deadline));
+            if (ledger.isReturned(payment.spend())) {
+                finishCheck("returned");
+            } else {
+                blockingLedger.fetchLocks(payment.spend(), locks -> finishCheck(classifyTap(payment, locks, deadline)));
+            }
         });
     }
 
-    private String classifyTap(Payment payment, Duration deadline) {
+    private void finishCheck(String result) {
+        openDeadlineCount--;
+        testbed.counters.increment("failed_tap." + result);
+    }
+
+    private String classifyTap(Payment payment, List<LockStatus> liveLocks, Duration deadline) {
         Spend spend = payment.spend();
-        if (ledger.isReturned(spend)) {
-            return "returned";
+        String violation = "P4: the money of the failed spend %s is not back after %s".formatted(spend.id(), deadline);
+        testbed.require(
+                !ledger.isDecided(spend) || ledger.isReversed(spend.id()), () -> violation + ": it has no reversal");
+        boolean maySplitVotes = shoppers.stream()
+                .noneMatch(shopper -> shopper.getKey().equals(spend.owner()) && shopper.mustRecoverEveryCoin());
+        String result = "released_or_spent_again";
+        for (LockStatus status : liveLocks) {
+            Hash lockId = status.lock().computeId(testbed.networkId);
+            for (long coin : listUnspentCoins(status, lockId, spend.inputs())) {
+                if (isLeftToReclaim(status)) {
+                    result = "left_to_reclaim";
+                    break;
+                }
+                testbed.require(
+                        records.isBlocked(
+                                spend.committeeId(),
+                                lockId,
+                                coin,
+                                spendId -> maySplitVotes && !spendId.equals(spend.id()) && !ledger.isReversed(spendId)),
+                        () -> "%s: coin %d of lock %s".formatted(violation, coin, lockId));
+                result = "without_honest_quorum";
+            }
         }
-        // A wallet that found no reversal, or does not know all its spends, has signed the coins again.
-        if (!ledger.listPaidConflicts(spend).isEmpty()) {
-            return "spent_again";
-        }
+        return result;
+    }
+
+    /** Returns the coins of the lock that lie in any of {@code ranges}, and that no certificate or release has consumed. */
+    static long[] listUnspentCoins(LockStatus status, Hash lockId, List<Input> ranges) {
+        return ranges.stream()
+                .filter(range -> range.lockId().equals(lockId))
+                .flatMapToLong(range -> LongStream.range(range.offset(), range.end()))
+                .filter(coin -> !status.spentRanges().contains(coin, coin + 1))
+                .distinct()
+                .toArray();
+    }
+
+    private boolean isLeftToReclaim(LockStatus status) {
         NetworkParameters parameters = testbed.directory.parameters();
         long ledgerTimeMillis = parameters.getBatchTimeMillis(ledger.getSealedHeight() + 1);
-        if (payment.getEarliestFallbackTimeMillis() < ledgerTimeMillis + parameters.getSettlementMarginMillis()) {
-            return "left_to_reclaim";
-        }
-        testbed.require(
-                votes.countHonestOperatorsWithoutConflict(spend)
-                        < testbed.scenario.operators().threshold(),
-                () -> "P4: the money of the failed spend %s is not back after %s".formatted(spend.id(), deadline));
-        testbed.require(
-                shoppers.stream()
-                        .noneMatch(shopper -> shopper.getKey().equals(spend.owner()) && shopper.mustRecoverEveryCoin()),
-                () -> Rule.NO_STRANDED_COINS.describeViolation(
-                        "the failed spend %s and another spend of its wallet have split the votes", spend.id()));
-        return "without_honest_quorum";
+        return status.lock().fallbackTimeMillis() < ledgerTimeMillis + parameters.getSettlementMarginMillis();
     }
 }

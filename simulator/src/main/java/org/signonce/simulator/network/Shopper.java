@@ -1,7 +1,9 @@
 package org.signonce.simulator.network;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -16,10 +18,13 @@ import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.simulated.Message;
 
 /** An honest owner whose wallets fund, renew and reclaim by themselves. */
 final class Shopper {
@@ -40,11 +45,13 @@ final class Shopper {
     private final SigningKey key;
     private final Usage usage;
     private final Map<String, Instance> instancesByHost = new TreeMap<>();
+    private final Map<String, Set<String>> offsetLiarsByHost = new TreeMap<>();
 
     Shopper(Testbed testbed, int index, Usage usage) {
         this.testbed = testbed;
         this.usage = usage;
         this.key = SigningKey.generate(testbed.random);
+        testbed.simulation.getNetwork().addObserver(this::observeOffsets);
         addDevice("wallet-" + index);
         if (usage == Usage.TWO_DEVICES) {
             addDevice("wallet-" + index + "b");
@@ -61,6 +68,19 @@ final class Shopper {
         return usage == Usage.INTACT
                 && operators.getQuorumOverlap() >= NetworkScenario.SAFE_QUORUM_OVERLAP
                 && operators.hasHonestQuorum(0);
+    }
+
+    /** Returns whether every device can pay, or has skipped its coins because more than n - k members reported them as signed. */
+    boolean hasLockedFunds() {
+        NetworkScenario.Operators operators = testbed.scenario.operators();
+        return instancesByHost.entrySet().stream().allMatch(device -> {
+            Balance balance = device.getValue().wallet().getBalance();
+            int liarCount =
+                    offsetLiarsByHost.getOrDefault(device.getKey(), Set.of()).size();
+            return balance.spendable() > 0
+                    || (liarCount > operators.committeeSize() - operators.threshold()
+                            && balance.locks().stream().anyMatch(lock -> lock.nextOffset() == lock.amount()));
+        });
     }
 
     /** Returns whether only a disk that may be lost holds the bytes of {@code spend}, as for a pending transfer. */
@@ -104,6 +124,21 @@ final class Shopper {
     /** Reads the ledger, as a shopper who opens the wallet application does. */
     void refreshWallets() {
         instancesByHost.values().forEach(instance -> runWalletTask(instance, WalletAgent::refresh, _ -> {}));
+    }
+
+    /** Before the first payment, every offset above 0 is false. */
+    private void observeOffsets(Message message) {
+
+        try {
+            if (message.findResponse(GuarantorMethods.GET_OFFSETS).orElse(List.of()).stream()
+                    .anyMatch(offset -> offset > 0)) {
+                offsetLiarsByHost
+                        .computeIfAbsent(message.destination().host(), _ -> new HashSet<>())
+                        .add(message.source().organization());
+            }
+        } catch (DecodeException _) {
+            // The wallet ignores a corrupt answer too.
+        }
     }
 
     private void addDevice(String name) {

@@ -49,6 +49,10 @@ public final class Testbed {
     /** The key that the gateways hold. */
     public SigningKey reversalKey;
 
+    /** In a run without random faults, the node that is down during the traffic. If null, a watchtower may be. */
+    @Nullable
+    String stoppedHostName;
+
     /** Wraps the environment of each process on a {@link Host}, so that a test can inject a defect. */
     BiFunction<Endpoint, Environment, Environment> environmentDecorator = (_, environment) -> environment;
 

@@ -10,11 +10,15 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.simulator.SeedRunner;
 
 class NetworkSimulationTest {
     private static final int MAX_MUTATION_SEEDS = 200;
+    private static final NetworkScenario COLLUDING = NetworkScenario.createScripted(
+            1, NetworkScenario.Behavior.EQUIVOCATING, NetworkScenario.LONG_LOCK_LIFETIME_MILLIS);
 
     @Test
     void shouldKeepEveryPromiseUnderRandomFaults() {
@@ -65,6 +69,39 @@ class NetworkSimulationTest {
                                         || (message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
                                                 && message.source().host().startsWith("wallet")))))
                 .hasMessageContaining("P4: the money of the failed spend");
+    }
+
+    /** The deadlines run during the outage, because the scenario has no random faults. */
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway-1", "guarantor-3-0"})
+    void shouldMeetTheDeadlinesWithOneNodeDown(String hostName) {
+        assertThat(NetworkSimulation.runScenario(1, _ -> COLLUDING, testbed -> testbed.stoppedHostName = hostName))
+                .containsKeys("evidence_deadlines", "failed_tap.returned");
+    }
+
+    @Test
+    void shouldFindAnEquivocationWithoutEvidenceAfterTheFirstConviction() {
+        assertThatThrownBy(() -> NetworkSimulation.runScenario(
+                        1,
+                        _ -> COLLUDING,
+                        testbed -> testbed.simulation
+                                .getNetwork()
+                                .dropMessages(
+                                        message -> message.destination().host().equals("subscriber")
+                                                && testbed.counters.toMap().getOrDefault("evidence", 0L) >= 3)))
+                .hasMessageContaining("P2: no evidence 5 s after");
+    }
+
+    @Test
+    void shouldFindSplitCoinsThatAreNotReleased() {
+        assertThatThrownBy(() -> LongStream.range(0, 20)
+                        .forEach(seed -> NetworkSimulation.runScenario(
+                                seed,
+                                _ -> COLLUDING.withColluders(0).withFaults(FaultKind.SITE_LOSS),
+                                testbed -> testbed.simulation
+                                        .getNetwork()
+                                        .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_RELEASES)))))
+                .hasMessageMatching("(?s).*P4: the money of the failed spend .*: coin .*");
     }
 
     private static void scheduleRollback(Testbed testbed, String hostPrefix) {
