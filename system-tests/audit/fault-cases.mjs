@@ -71,6 +71,19 @@ export const CONCURRENT_CASES = {
     const balance = await cluster.getBalance(merchant.account);
     return [balance === (answers[1].status === 200 ? 700 : 0), { answers: answers.map(describeAnswer), balance }];
   },
+  async "reversal with an invalid Merkle proof, then the valid bytes at another group"() {
+    const [wallet, merchant] = await createParties(5000);
+    const tap = await cluster.signTap(wallet, merchant, 700);
+    const payment = cluster.decodePayment(tap.payment);
+    const [proven] = payment.locks;
+    proven.proof = await waitUntil(async () => (await cluster.ledger.getLock(proven.lock.terms, payment.signedSpend.spend.inputs[0].lockId)).proof, 60_000);
+    const validTap = { ...tap, payment: cluster.encodePayment(payment) };
+    proven.proof.signedHeader.signature = "00".repeat(64);
+    const answers = [await reverseTap(merchant, { ...tap, payment: cluster.encodePayment(payment) }), await submitTap(merchant, validTap, 3)];
+    await cluster.awaitBatches(4);
+    const balance = await cluster.getBalance(merchant.account);
+    return [balance === (answers[1].status === 200 ? 700 : 0), { answers: answers.map(describeAnswer), balance }];
+  },
   async "submission four batches after the reversal"() {
     const [wallet, merchant] = await createParties(5000);
     const taps = [await cluster.signTap(wallet, merchant, 700), (await payMerchant(wallet, merchant, 300)).tap];

@@ -94,7 +94,7 @@ async function runDishonestSuite() {
     const { claims } = await fetchBody("/v1/settlement");
     return [listed.length === 1 && isReported && claims.claim_count === 1, { answer: describeAnswer(answers[0]), listed, isReported, claims }];
   });
-  await sleep(9000);
+  await cluster.awaitBatches(9);
   await runCase("the owner's own claims", async () => {
     const balances = await readBalances();
     return [balances.join() === "1000,99999,99999", { balances, ownerClaimPayment: (await cluster.getBalance(wallets[3].publicKey)) - 10_000_000 }];

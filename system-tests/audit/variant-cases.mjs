@@ -58,7 +58,7 @@ export const VARIANT_CASES = {
         sleep(3 * round).then(async () => (await transferFunds(merchant, 10)) === "applied" && withdrawalCount++),
       ]);
     }
-    await sleep(5000);
+    await cluster.awaitBatches(5);
     const receivedAmount = sumBy(await Promise.all(wallets.map(({ publicKey }) => cluster.getHoldings(publicKey))), Number);
     const balance = await cluster.getBalance(merchant.account);
     return [receivedAmount === 10 * refundCount && balance + receivedAmount + 10 * withdrawalCount === 300, { refundCount, withdrawalCount, receivedAmount, balance }];

@@ -223,7 +223,8 @@ test("a store has one opener, whatever its path, thread or process, and after re
 });
 
 test("a store that its holder has copied keeps a lock that other network namespaces see", async (context) => {
-  if (process.platform !== "linux" || spawnSync("flock", ["--help"]).error) return context.skip("flock is missing");
+  if (process.platform !== "linux") return context.skip("only Linux has network namespaces");
+  assert.ifError(spawnSync("flock", ["--help"]).error);
   const directory = await createStore(writeSealed);
   const tryLock = () => spawnSync("flock", ["-n", join(directory, "state"), "true"]).status;
   const store = await Store.open(directory, IDENTITY, false);

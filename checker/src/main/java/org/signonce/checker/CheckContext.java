@@ -47,6 +47,7 @@ record CheckContext(
         });
         claims.finishPayout();
         acquirers.replayChanges();
+        deadlines.computeDeadlines();
     }
 
     /** A history ends with the newest sealed batch, which confirms the one {@code confirmationDepth - 1} before it. */

@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Map;
 import org.signonce.checker.history.HistoryReader;
 import org.signonce.checker.history.RecordType;
-import org.signonce.checker.history.SenderKind;
-import org.signonce.checker.history.TapOutcome;
 import org.signonce.checker.wire.BatchFields;
 import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.DomainHasher;
@@ -50,6 +48,7 @@ import org.signonce.checker.wire.LedgerEntry.Settlement;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
 import org.signonce.checker.wire.LedgerEntry.Transfer;
 import org.signonce.checker.wire.SpendFields;
+import org.signonce.checker.wire.StatementFields;
 import org.signonce.checker.wire.Wire;
 
 /**
@@ -104,14 +103,12 @@ final class EventRouter {
                     FINAL_REVERSAL,
                     REFUSED_RETRY -> {
                 Bytes32 owner = SpendFields.peekOwner(HistoryReader.readByteString(fields.duplicate()));
-                if (type == RecordType.TAP && isFirstPass) {
-                    countTap(fields.duplicate());
-                }
                 buckets.addEvent(owner, type.ordinal(), 0, 0, fields);
             }
             case RECLAIM_RECEIPT -> buckets.addEvent(readKey(fields.duplicate()), type.ordinal(), 0, 0, fields);
             case LEDGER_PAGE -> routePage(block, fields);
             case EVIDENCE,
+                    DENIAL_EVIDENCE,
                     EQUIVOCATOR,
                     LEDGER_HEADER,
                     INVALID_REQUEST,
@@ -127,15 +124,6 @@ final class EventRouter {
         }
     }
 
-    /** An aborted tap says nothing about the network. */
-    private void countTap(ByteBuffer fields) {
-        int committeeId = SpendFields.peekCommitteeId(HistoryReader.readByteString(fields));
-        TapRecord tap = TapRecord.read(fields);
-        if (tap.sender() == SenderKind.HONEST && tap.outcome() != TapOutcome.ABORTED) {
-            context.deadlines().addHonestTap(committeeId, tap.timeMillis(), tap.outcome() == TapOutcome.ACCEPTED);
-        }
-    }
-
     private void addNetworkRecord(RecordType type, ByteBuffer fields) {
         switch (type) {
             case EQUIVOCATOR -> context.committees().addEquivocator(readKey(fields));
@@ -146,16 +134,20 @@ final class EventRouter {
                     context.findings().addViolation(Check.INVALID_REQUEST_ACCEPTED, "accepted: %s", description);
                 }
             }
-            case TERMINAL_REFUSAL -> {
-                context.findings().addCount("terminal_refusals", 1);
-                context.deadlines().addHonestTap(fields.getInt(), fields.getLong(), /* isAccepted= */ false);
-            }
+            case TERMINAL_REFUSAL -> context.findings().addCount("terminal_refusals", 1);
             case SEAL -> context.deadlines().addSeal(fields.getLong(), fields.getLong());
             case OUTAGE -> context.deadlines().addOutage(fields.getLong(), fields.getLong());
             case LEDGER_OUTAGE -> context.ledgerOutages().addOutage(fields.getLong(), fields.getLong());
             case GATEWAY_CONVICTION -> context.evidence().addGatewayConviction(readKey(fields), fields.getLong());
             case LEDGER_HEADER ->
                 context.ledger().addBatch(BatchFields.read(HistoryReader.readByteString(fields), hasher));
+            case DENIAL_EVIDENCE ->
+                context.evidence()
+                        .addDenialEvidence(
+                                SpendFields.read(HistoryReader.readByteString(fields), hasher),
+                                StatementFields.read(HistoryReader.readByteString(fields)),
+                                fields.get() == 1,
+                                fields.getLong());
             case EVIDENCE -> {
                 SpendFields first = SpendFields.read(HistoryReader.readByteString(fields), hasher);
                 SpendFields second = SpendFields.read(HistoryReader.readByteString(fields), hasher);
@@ -241,9 +233,6 @@ final class EventRouter {
     private void routeSettlement(Settlement settlement, Location location) {
         SpendFields spend = settlement.spend();
         routeToKey(spend.owner(), location);
-        if (settlement.outcome() == SpendOutcome.RETURNED && isFirstPass) {
-            context.deadlines().addReturn(spend.committeeId(), location.height());
-        }
         if (settlement.outcome() != SpendOutcome.SETTLED) {
             return;
         }

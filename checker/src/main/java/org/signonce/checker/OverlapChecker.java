@@ -9,8 +9,6 @@ import org.signonce.checker.wire.Bytes32;
 
 /** Finds every pair of conflicting spends in one bucket and checks P1 and P2 on it. */
 final class OverlapChecker {
-    private static final long EVIDENCE_DEADLINE_MILLIS = 5_000;
-
     private final CheckContext context;
     private final Findings findings;
     private final BucketHistory bucket;
@@ -111,30 +109,6 @@ final class OverlapChecker {
         }
         findings.addCount("equivocations_shown", 1);
         Bytes32 operator = first.committee.operators().get(member);
-        long evidenceTimeMillis =
-                context.evidence().getEvidenceTimeMillis(operator, first.spend.id(), second.spend.id());
-        if (evidenceTimeMillis == EvidenceArrivals.NEVER && context.evidence().isFeedFull(operator)) {
-            return;
-        }
-        if (evidenceTimeMillis == EvidenceArrivals.NEVER) {
-            findings.addViolation(
-                    Check.EVIDENCE_MISSING,
-                    "no evidence shows that operator %s signed %s and %s",
-                    operator,
-                    first.spend.id(),
-                    second.spend.id());
-            return;
-        }
-        long delayMillis = Math.max(0, evidenceTimeMillis - shownTimeMillis);
-        findings.addCount("max_evidence_delay_ms", delayMillis);
-        if (delayMillis > EVIDENCE_DEADLINE_MILLIS) {
-            findings.addViolation(
-                    Check.EVIDENCE_LATE,
-                    "evidence that operator %s signed %s and %s took %d ms",
-                    operator,
-                    first.spend.id(),
-                    second.spend.id(),
-                    delayMillis);
-        }
+        context.evidence().checkDelay(operator, Set.of(first.spend.id(), second.spend.id()), shownTimeMillis, findings);
     }
 }

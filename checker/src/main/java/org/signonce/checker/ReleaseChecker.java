@@ -75,8 +75,8 @@ final class ReleaseChecker {
             }
         }
         release.records()
-                .forEach(record ->
-                        checkVotes(history, record, committee.operators().get(record.memberIndex())));
+                .forEach(record -> checkVotes(
+                        history, position, record, committee.operators().get(record.memberIndex())));
     }
 
     /** Returns how many members deny the unvoided spend of {@code coin} that most of them name. */
@@ -97,19 +97,32 @@ final class ReleaseChecker {
                 - holderMasks.values().stream().mapToLong(Long::bitCount).max().orElse(0);
     }
 
-    private void checkVotes(LockEvents lock, StatedRecord record, Bytes32 operator) {
-        if (context.committees().isEquivocator(operator)) {
-            return;
-        }
+    private void checkVotes(LockEvents lock, EntryPosition position, StatedRecord record, Bytes32 operator) {
         for (LockEvents.Use use : lock.uses) {
-            if (use.overlaps(record.coins())
-                    && (use.spend().voterMask >>> record.memberIndex() & 1) == 1
-                    && !use.spend().spend.id().equals(record.spendId())) {
+            SpendEvents denied = use.spend();
+            if (!use.overlaps(record.coins())
+                    || (denied.voterMask >>> record.memberIndex() & 1) == 0
+                    || denied.spend.id().equals(record.spendId())) {
+                continue;
+            }
+            long voteTimeMillis = denied.getShownTimeMillis(record.memberIndex());
+            Long sealTimeMillis = context.deadlines().findSealTimeMillis(position.height());
+            if (!context.committees().isEquivocator(operator)) {
                 findings.addViolation(
                         Check.DOUBLE_SIGNATURE,
                         "operator %s voted for spend %s and denied it",
                         operator,
-                        use.spend().spend.id());
+                        denied.spend.id());
+            } else if (voteTimeMillis != EvidenceArrivals.NEVER) {
+                // The statement had reached the ledger by the seal of its release.
+                long statementTimeMillis = sealTimeMillis == null ? EvidenceArrivals.NEVER : sealTimeMillis;
+                findings.addCount("denials_shown", 1);
+                context.evidence()
+                        .checkDelay(
+                                operator,
+                                Set.of(denied.spend.id()),
+                                Math.max(voteTimeMillis, statementTimeMillis),
+                                findings);
             }
         }
     }

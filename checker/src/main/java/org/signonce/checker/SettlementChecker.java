@@ -231,7 +231,7 @@ final class SettlementChecker {
     /** An honest shopper's money is back before the run ends, and by the deadline if the history gives one. */
     private void checkReturn(SpendEvents history) {
         SpendFields spend = history.spend;
-        long deadline = context.deadlines().findDeadline(spend.committeeId(), history.failureTimeMillis, false);
+        long deadline = context.deadlines().findDeadline(history.failureTimeMillis);
         long consumptionHeight = history.hasConsumedInputs() ? history.settlementHeight : findReleaseHeight(history);
         if (consumptionHeight < 0) {
             if (!isExpiring(spend, Math.min(deadline, context.ledger().getLastHeight()))) {
@@ -261,9 +261,6 @@ final class SettlementChecker {
                     history.reversalHeight,
                     returnHeight,
                     deadline);
-        } else if (returnHeight
-                > context.deadlines().findDeadline(spend.committeeId(), history.failureTimeMillis, true)) {
-            findings.addCount("failed_honest_taps_delayed_by_backlog", 1);
         }
     }
 

@@ -9,6 +9,8 @@ import static org.signonce.checker.TestHistory.RETURNED;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +141,47 @@ class HistoryCheckerReleaseTest extends HistoryMutation {
         releaseCoins(100, amount, "0n 1x 2x");
 
         expectViolationIf(isViolation, Check.RACED_COINS_STRANDED);
+    }
+
+    /** Operator 1 has voted for {@code next}, and the evidence holds its statement about 50 coins from {@code start} on. */
+    @ParameterizedTest
+    @CsvSource({
+        "100, false, true, true,",
+        "100, false, true, false, DOUBLE_SIGNATURE",
+        "100, false, false, true, EVIDENCE_FALSE",
+        "100, true, true, true, EVIDENCE_FALSE",
+        "150, false, true, true, EVIDENCE_FALSE"
+    })
+    void verifiesEvidenceOfADeniedVote(
+            long start, boolean namesSpend, boolean isVerified, boolean isEquivocator, @Nullable Check expected)
+            throws Exception {
+        if (isEquivocator) {
+            history.writer.recordEquivocator(getOperatorKey(1));
+        }
+        history.writer.recordDenialEvidence(
+                next.bytes(), encodeStatement(start, namesSpend ? next.id() : StatedRecord.RELEASED), isVerified, 0);
+
+        expectViolations(Stream.ofNullable(expected).toArray(Check[]::new));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7000,", "7001, EVIDENCE_LATE", ", EVIDENCE_MISSING"})
+    void requiresEvidenceOfEachShownDenial(@Nullable Long evidenceTimeMillis, @Nullable Check expected)
+            throws Exception {
+        history.writer.recordEquivocator(getOperatorKey(1));
+        history.writer.recordCertificate(next.bytes(), 0b10, 1_000);
+        releaseCoins(100, 50, "0x 1x 2x");
+        history.writer.recordSeal(FALLBACK_HEIGHT, 2_000);
+        if (evidenceTimeMillis != null) {
+            history.writer.recordDenialEvidence(
+                    next.bytes(), encodeStatement(100, StatedRecord.RELEASED), true, evidenceTimeMillis);
+        }
+
+        expectViolations(Stream.ofNullable(expected).toArray(Check[]::new));
+    }
+
+    private byte[] encodeStatement(long start, Bytes32 spendId) {
+        return encodeFields(getOperatorKey(1), lock.id(), start, 50, 1, start, 50, spendId);
     }
 
     private void releaseCoins(long start, long amount, String statements) {

@@ -293,8 +293,8 @@ class HistoryCheckerTest extends HistoryMutation {
             "abort, 5",
             "rare_failure, 5",
             "outage, 6",
-            "failures, 6",
-            "terminal_refusal, 6",
+            "failures, 5",
+            "terminal_refusal, 5",
             "stall, 6"
         })
         void allowsAReturnInTheSecondAvailableBatch(String eventInBatch4, long deadline) throws Exception {
@@ -310,8 +310,8 @@ class HistoryCheckerTest extends HistoryMutation {
             "abort, 5",
             "rare_failure, 5",
             "outage, 6",
-            "failures, 6",
-            "terminal_refusal, 6",
+            "failures, 5",
+            "terminal_refusal, 5",
             "stall, 6"
         })
         void reportsAReturnAfterTheSecondAvailableBatch(String eventInBatch4, long deadline) throws Exception {
@@ -369,22 +369,17 @@ class HistoryCheckerTest extends HistoryMutation {
             expectViolations(Check.FAILED_TAP_RETURNED_LATE);
         }
 
-        @ParameterizedTest
-        @CsvSource({"20000, true", "20001, false"})
-        void countsABatchUnlessItReturnsALargeBacklog(int returnCount, boolean isLate) throws Exception {
+        @Test
+        void countsABatchThatReturnsALargeBacklog() throws Exception {
             recordEvent("none");
             history.sealUntilOpen(4);
-            for (int index = 0; index < returnCount; index++) {
+            for (int index = 0; index < 20_001; index++) {
                 TestSpend other = history.createSpend(lastingLock, 1_000 + index, 1);
                 voidTap(other);
                 history.settleSpend(other, RETURNED, FIRST_QUORUM);
             }
             returnMoney(6);
-            if (isLate) {
-                expectViolations(Check.FAILED_TAP_RETURNED_LATE);
-            } else {
-                assertThat(expectViolations().counts()).containsEntry("failed_honest_taps_delayed_by_backlog", 1L);
-            }
+            expectViolations(Check.FAILED_TAP_RETURNED_LATE);
         }
 
         private void recordEvent(String event) {

@@ -39,6 +39,11 @@ class AdversarySystemTest {
         assertThat(report.get("races").asLong()).isPositive();
         assertThat(report.get("reclaims").asLong()).isEqualTo(216);
         assertThat(getCounter(report, "history.invalid_requests")).isPositive();
+        for (String flaw : List.of("inflated_lock", "unsigned_header", "foreign_proof_key")) {
+            assertThat(getCounter(report, "invalid_spends." + flaw + ".refused"))
+                    .as("refusals of %s by the guarantors and a gateway", flaw)
+                    .isGreaterThanOrEqualTo(2);
+        }
         assertThat(getCounter(report, "fallback.tap.inside_margin.refused")).isPositive();
         assertThat(getCounter(report, "fallback.reclaimed_funds.spent")).isEqualTo(16);
         assertThat(getCounter(report, "withdrawals")).isPositive();
@@ -91,6 +96,16 @@ class AdversarySystemTest {
                 .isPositive();
     }
 
+    @Test
+    void convictsAnOperatorThatDeniesItsVotes() throws IOException {
+        JsonNode report = runWorkload("", "denying_votes", List.of(0), """
+                "races": {"rate_per_second": 10, "tap_all_ratio": 1}
+                """);
+
+        assertThat(getCounter(report, "history.max_denied_votes")).isPositive();
+        assertThat(getCounter(report, "history.max_convicted_operators")).isEqualTo(1);
+    }
+
     /** All payments are sent together, because the first one that a gateway sees convicts the equivocator. */
     @Test
     void refusesSettledCoinsAtThreeOfFiveBeforeTheEquivocatorIsConvicted() throws IOException {
@@ -140,8 +155,13 @@ class AdversarySystemTest {
 
     /** {@code committees} holds keys of the topology, each followed by a comma. */
     private JsonNode runWorkload(String committees, List<Integer> equivocators, String cheating) throws IOException {
+        return runWorkload(committees, "equivocating", equivocators, cheating);
+    }
+
+    private JsonNode runWorkload(String committees, String behavior, List<Integer> equivocators, String cheating)
+            throws IOException {
         String operators = equivocators.stream()
-                .map("{\"operator\": %d, \"behavior\": \"equivocating\", \"bond\": 1000000}"::formatted)
+                .map(index -> "{\"operator\": %d, \"behavior\": \"%s\", \"bond\": 1000000}".formatted(index, behavior))
                 .collect(Collectors.joining(","));
         Path workload = directory.resolve("workload.json");
         Files.writeString(workload, """
@@ -166,10 +186,7 @@ class AdversarySystemTest {
 
         assertThat(result.stdout()).as(result.stderr()).isNotEmpty();
         JsonNode report = result.parseStdout();
-        // The 5 s deadline depends on the machine's load; workloads/equivocation.json measures it.
-        assertThat(report.get("violations"))
-                .filteredOn(violation -> !violation.get("code").asText().equals("evidence_late"))
-                .isEmpty();
+        assertThat(report.get("violations")).isEmpty();
         assertThat(report.get("unsettled").asLong()).isZero();
         return report;
     }

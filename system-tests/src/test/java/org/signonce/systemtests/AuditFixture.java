@@ -1,5 +1,6 @@
 package org.signonce.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.Processes.runProcess;
 
 import java.nio.file.Path;
@@ -27,6 +28,10 @@ abstract class AuditFixture {
     @AfterEach
     void stopCluster() {
         CommandResult.runCommand("cluster", "down", "--cluster", workDirectory.resolve("cluster"));
+    }
+
+    void assertSuitePasses(String suiteName) throws Exception {
+        assertThat(runScript("known-faults.mjs", suiteName)).contains("ok   ").doesNotContain("FAIL");
     }
 
     String runScript(Object... arguments) throws Exception {

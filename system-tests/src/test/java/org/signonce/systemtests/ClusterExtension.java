@@ -1,5 +1,7 @@
 package org.signonce.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,8 @@ import org.opentest4j.TestAbortedException;
 import org.signonce.client.Ledger;
 import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
+import org.signonce.client.terminal.Tap;
+import org.signonce.client.terminal.TapResult;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.Directories;
@@ -130,6 +134,23 @@ public final class ClusterExtension
     /** Returns the account's balance, plus everything that has returned to a wallet with that key. */
     public long sumReceivedFunds(PublicKey key) {
         return ledger.getAccount(key).balance() + ledger.getReturnedTotal(key);
+    }
+
+    /** Waits until exactly {@code amount} has reached the return balance of {@code wallet}, which then pays all its {@code funds}. */
+    public void assertReturnIsSpendable(Wallet wallet, long amount, long funds) throws Exception {
+        PublicKey owner = wallet.getPublicKey();
+        waitUntil("the return balance has received " + amount, () -> ledger.getReturnedTotal(owner) == amount);
+        assertThat(ledger.getAccount(owner).balance()).isZero();
+        assertSpendable(wallet, funds);
+    }
+
+    /** Waits until {@code wallet} can spend exactly {@code funds}, and pays them to a new merchant. */
+    public void assertSpendable(Wallet wallet, long funds) throws Exception {
+        Terminal terminal = openTerminal(createMerchant().getPublicKey());
+        waitUntil("the wallet can spend " + funds, () -> wallet.synchronize().spendable() == funds);
+        Tap tap = terminal.beginTap(funds);
+        TapResult result = terminal.submit(tap, wallet.pay(tap.getInvoice()), TAP_TIMEOUT);
+        assertThat(result.isAccepted()).as("%s", result).isTrue();
     }
 
     public void issueFunds(PublicKey account, long amount) {

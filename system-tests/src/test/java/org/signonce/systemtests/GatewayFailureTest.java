@@ -68,7 +68,7 @@ class GatewayFailureTest {
                 CLUSTER.getDeployment().listNodes(Role.GATEWAY).get(network.getGatewayMemberIndex(partitionKey)));
         cluster.startAll(_ -> {});
 
-        awaitBalance(wallet.getPublicKey(), PRICE);
+        CLUSTER.assertReturnIsSpendable(wallet, PRICE, 10_000);
         assertThat(CLUSTER.getLedger().getAccount(merchant).balance()).isZero();
     }
 
@@ -78,6 +78,8 @@ class GatewayFailureTest {
     }
 
     private static void awaitBalance(PublicKey account, long expected) throws Exception {
-        waitUntil("the balance of " + account + " is " + expected, () -> CLUSTER.sumReceivedFunds(account) == expected);
+        waitUntil(
+                "the balance of " + account + " is " + expected,
+                () -> CLUSTER.getLedger().getAccount(account).balance() == expected);
     }
 }

@@ -101,7 +101,7 @@ class GatewayRestartTest {
         }
         cluster.startAll(_ -> {});
 
-        waitUntil("the money has returned", () -> CLUSTER.sumReceivedFunds(wallet.getPublicKey()) == PRICE);
+        CLUSTER.assertReturnIsSpendable(wallet, PRICE, 100_000);
     }
 
     /** It runs last, because a conviction is permanent. */

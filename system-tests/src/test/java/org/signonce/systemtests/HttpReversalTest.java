@@ -115,7 +115,7 @@ class HttpReversalTest {
         merchant.call("/v1/payments", submission).requireError(402, "wrong_amount", "amount");
         assertThat(summarizePayment(merchant.reverseTap(underpaid, tap).requireSuccess()))
                 .containsExactly("voided", 0, 0, 0);
-        waitForBalance(wallet.getPublicKey(), 1);
+        CLUSTER.assertReturnIsSpendable(wallet, 1, 1_000);
         assertThat(summarizePayment(merchant.get(path))).containsExactly("confirmed", 4_000, 0, 0);
         assertThat(merchant.get("/v1/settlement").get("balance").asLong()).isEqualTo(4_000);
     }
@@ -135,7 +135,7 @@ class HttpReversalTest {
                         .requireError(402, "reversed", "payment");
             }
         }
-        waitForBalance(wallet.getPublicKey(), 380);
+        CLUSTER.assertReturnIsSpendable(wallet, 380, 1_000);
     }
 
     @Test
@@ -157,7 +157,7 @@ class HttpReversalTest {
                 .isNotNull();
         CLUSTER.getCluster().startAll(_ -> {});
         merchant.reverseTap(payment, tap).requireSuccess();
-        waitForBalance(wallet.getPublicKey(), 280);
+        CLUSTER.assertReturnIsSpendable(wallet, 280, 1_000);
     }
 
     @Test
@@ -191,6 +191,7 @@ class HttpReversalTest {
 
         CLUSTER.issueFunds(merchant.key.getPublicKey(), 300);
         waitForBalance(wallet.getPublicKey(), 300);
+        assertThat(CLUSTER.getLedger().getReturnedTotal(wallet.getPublicKey())).isZero();
         waitUntil(
                 "the debt is paid",
                 () -> summarizePayment(merchant.get(path)).equals(List.of("refund_due", 300, 300, 0)));
@@ -239,8 +240,8 @@ class HttpReversalTest {
 
         assertThat(summarizePayment(merchant.reverseTap(failedTap, tap).requireSuccess()))
                 .startsWith("refund_due", 700);
-        waitForBalance(wallet.getPublicKey(), 700);
         merchant.acceptPayment(merchant.signPayment(wallet, 100));
+        CLUSTER.assertReturnIsSpendable(wallet, 700, 900);
         assertRefused("not the current reversal key", "merchant", "revoke-reversal-key", "--key-file", stolenKeyFile);
     }
 
@@ -359,6 +360,8 @@ class HttpReversalTest {
     }
 
     private static void waitForBalance(PublicKey account, long expected) throws Exception {
-        waitUntil("the balance is " + expected, () -> CLUSTER.sumReceivedFunds(account) == expected);
+        waitUntil(
+                "the balance is " + expected,
+                () -> CLUSTER.getLedger().getAccount(account).balance() == expected);
     }
 }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,11 +28,13 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.watchtower.WatchtowerClient;
+import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.local.LaunchOptions;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Vote;
@@ -96,12 +101,12 @@ class WideCommitteeTest {
     void fiveColludersLeaveTheSecondSpendOneVoteShort() throws Exception {
         for (Wallet wallet : shoppers.listWallets()) {
             DoubleSpend spends = signDoubleSpend(wallet);
+            // An open wallet would order a release of the coins.
+            wallet.close();
             Certificate second = collectSecondCertificate(spends);
 
             assertThat(second.votes()).hasSize(THRESHOLD - 1);
-            CallResult<List<Decision>> receipt = environment.await(callback ->
-                    new LedgerClient(environment, CLUSTER.getNetwork()).submitCertificates(List.of(second), callback));
-            assertThat(receipt.getOrThrow().getFirst().outcome()).isEqualTo(Outcome.INSUFFICIENT_VOTES);
+            assertThat(submitCertificate(second)).isEqualTo(Outcome.INSUFFICIENT_VOTES);
             assertThat(submitWithoutReversal(spends.second).refusal()).isEqualTo(RefusalCode.CONFLICT);
         }
     }
@@ -114,20 +119,25 @@ class WideCommitteeTest {
         cluster.killNode(sixthColluder);
         cluster.setLaunchOptions(sixthColluder, EQUIVOCATOR);
         cluster.startAll(_ -> {});
-        Set<PublicKey> convicted = ConcurrentHashMap.newKeySet();
-        environment.runOnLoop(() -> new WatchtowerClient(environment, CLUSTER.getNetwork())
-                .subscribeToEvidence(evidence -> convicted.add(evidence.operator())));
+        Map<PublicKey, Long> convicted = watchConvictions(Evidence.class);
         DoubleSpend spends = signDoubleSpend(shoppers.listWallets().getFirst());
+        shoppers.listWallets().getFirst().close();
 
-        assertThat(collectSecondCertificate(spends).votes()).hasSize(THRESHOLD);
+        Certificate second = collectSecondCertificate(spends);
+        assertThat(second.votes()).hasSize(THRESHOLD);
         assertThat(convicted).isEmpty();
         assertThat(terminal.submit(spends.firstTap, spends.first, TAP_TIMEOUT).isAccepted())
                 .isTrue();
-        terminal.submit(spends.secondTap, spends.second, TAP_TIMEOUT);
+        if (!terminal.submit(spends.secondTap, spends.second, TAP_TIMEOUT).isAccepted()) {
+            // The first conviction may have kept the gateway from asking the other colluders.
+            submitCertificate(second);
+        }
+        long shownNanos = System.nanoTime();
 
         waitUntil("six operators are convicted", () -> convicted.size() >= 6);
-        assertThat(convicted)
-                .containsExactlyInAnyOrderElementsOf(listOperatorKeys().subList(0, 6));
+        assertThat(convicted).containsOnlyKeys(listOperatorKeys().subList(0, 6));
+        assertThat(Duration.ofNanos(Collections.max(convicted.values()) - shownNanos))
+                .isLessThanOrEqualTo(Duration.ofSeconds(5));
     }
 
     @Test
@@ -150,7 +160,73 @@ class WideCommitteeTest {
                 .containsExactly(0, 1, 2);
     }
 
-    /** A terminal would reverse the refused tap, and the statements of its release would convict the colluders. */
+    /** Committee 2 is 15-of-24, so five colluders are again one short of 2k - n. */
+    @Test
+    @Order(5)
+    void fiveColludersThatDenyTheirVotesAreConvictedAndTheCoinsPayOnce() throws Exception {
+        LocalCluster cluster = CLUSTER.getCluster();
+        List<PublicKey> members = listOperatorKeys().subList(6, OPERATOR_COUNT);
+        for (NodeSpec node : listGuarantors(cluster).subList(6, 11)) {
+            cluster.killNode(node);
+            cluster.setLaunchOptions(
+                    node,
+                    new LaunchOptions(DishonestGuarantorMain.class.getName(), List.of(), List.of("denying_votes")));
+        }
+        cluster.startAll(_ -> {});
+        Map<PublicKey, Long> convicted = watchConvictions(Evidence.class);
+        Map<PublicKey, Long> deniers = watchConvictions(Evidence.DeniedVote.class);
+        Wallet wallet = shoppers.listWallets().getFirst();
+        DoubleSpend spends = signDoubleSpend(wallet);
+        Certificate first =
+                new Certificate(spends.first.signedSpend(), collectVotes(spends.first, members.subList(0, 15)));
+
+        assertThat(terminal.submit(spends.secondTap, spends.second, TAP_TIMEOUT).refusal())
+                .isEqualTo(RefusalCode.CONFLICT);
+        terminal.awaitReversals(ClusterExtension.TIMEOUT);
+        waitUntil("a gateway has tried to release the coins", WideCommitteeTest::hasHeldRelease);
+
+        assertThat(submitCertificate(first)).isEqualTo(Outcome.SETTLED);
+        waitUntil("five operators are convicted of a denied vote", () -> deniers.size() >= 5 && convicted.size() >= 11);
+        assertThat(deniers).containsOnlyKeys(members.subList(0, 5));
+        assertThat(convicted).containsOnlyKeys(listOperatorKeys().subList(0, 11));
+        waitUntil(
+                "the merchant has the price",
+                () -> CLUSTER.getLedger().getAccount(merchant).balance() == 100);
+        waitUntil(
+                "the wallet has seen the settlement", () -> wallet.synchronize().unsettled() == 0);
+        assertThat(wallet.synchronize().spendable()).isEqualTo(999_900);
+        assertThat(CLUSTER.sumReceivedFunds(wallet.getPublicKey())).isZero();
+    }
+
+    private static boolean hasHeldRelease() {
+        return CLUSTER.getDeployment().listNodes(Role.GATEWAY).stream().anyMatch(gateway -> {
+            try {
+                return NodeProbe.fetchPage(gateway, "/metrics").contains("outcome=\"held\"");
+            } catch (IOException notAnswering) {
+                return false;
+            }
+        });
+    }
+
+    /** Returns a live map from each operator to the {@link System#nanoTime} of the first evidence of {@code type} against it. */
+    private Map<PublicKey, Long> watchConvictions(Class<? extends Evidence> type) {
+        Map<PublicKey, Long> timesNanos = new ConcurrentHashMap<>();
+        environment.runOnLoop(() -> new WatchtowerClient(environment, CLUSTER.getNetwork())
+                .subscribeToEvidence(evidence -> {
+                    if (type.isInstance(evidence)) {
+                        timesNanos.putIfAbsent(evidence.operator(), System.nanoTime());
+                    }
+                }));
+        return timesNanos;
+    }
+
+    private Outcome submitCertificate(Certificate certificate) {
+        CallResult<List<Decision>> receipt = environment.await(callback ->
+                new LedgerClient(environment, CLUSTER.getNetwork()).submitCertificates(List.of(certificate), callback));
+        return receipt.getOrThrow().getFirst().outcome();
+    }
+
+    /** A terminal would reverse the refused tap, which could convict the colluders before the next test. */
     private PaymentOutcome submitWithoutReversal(Payment payment) {
         var credential = new TokenAuthority(CLUSTER.getDeployment().readTokenSecret())
                 .issueTerminalCredential(merchant, payment.spend().paymentId().terminalId());
@@ -161,12 +237,10 @@ class WideCommitteeTest {
                 .submitPayments(gateway.toEndpoint(), List.of(request), (_, outcome) -> callback.accept(outcome)));
     }
 
-    /** Closes {@code wallet}, which would otherwise order a release of the coins. */
     private DoubleSpend signDoubleSpend(Wallet wallet) {
         Tap firstTap = terminal.beginTap(100);
         Tap secondTap = terminal.beginTap(100);
         Payment first = wallet.pay(firstTap.getInvoice());
-        wallet.close();
         return new DoubleSpend(
                 firstTap,
                 first,
@@ -176,13 +250,14 @@ class WideCommitteeTest {
 
     /** Uses the best strategy: certifies the first spend with every colluder and the fewest honest votes, then asks everyone. */
     private Certificate collectSecondCertificate(DoubleSpend spends) throws Exception {
-        assertThat(collectVotes(spends.first, THRESHOLD)).hasSize(THRESHOLD);
-        return new Certificate(spends.second.signedSpend(), collectVotes(spends.second, OPERATOR_COUNT));
+        assertThat(collectVotes(spends.first, listOperatorKeys().subList(0, THRESHOLD)))
+                .hasSize(THRESHOLD);
+        return new Certificate(spends.second.signedSpend(), collectVotes(spends.second, listOperatorKeys()));
     }
 
-    private List<Vote> collectVotes(Payment payment, int operatorCount) throws Exception {
+    private List<Vote> collectVotes(Payment payment, List<PublicKey> operators) throws Exception {
         List<Vote> votes = new ArrayList<>();
-        for (PublicKey operator : listOperatorKeys().subList(0, operatorCount)) {
+        for (PublicKey operator : operators) {
             waitUntil("operator " + operator + " votes or reports a conflict", () -> {
                 List<VoteOutcome> outcomes = environment.await(
                         callback -> guarantors.requestVotes(operator, List.of(payment), TAP_TIMEOUT, callback));

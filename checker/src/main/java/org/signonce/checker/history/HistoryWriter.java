@@ -111,6 +111,13 @@ public final class HistoryWriter implements AutoCloseable {
                 .putLong(timeMillis);
     }
 
+    /** Like {@link #recordEvidence}, for a vote for {@code spend} and its operator's encoded {@code statement}. */
+    public synchronized void recordDenialEvidence(byte[] spend, byte[] statement, boolean verified, long timeMillis) {
+        beginRecord(RecordType.DENIAL_EVIDENCE, 9, spend, statement)
+                .put((byte) (verified ? 1 : 0))
+                .putLong(timeMillis);
+    }
+
     /** Records the answer to a request that every honest node must refuse. */
     public synchronized void recordInvalidRequest(String description, boolean accepted) {
         beginRecord(RecordType.INVALID_REQUEST, 1, description.getBytes(StandardCharsets.UTF_8))

@@ -37,13 +37,6 @@ public record SpendFields(
         return Bytes32.readKey(input.duplicate().position(input.position() + 1));
     }
 
-    /** Returns the committee of the encoded spend at the position of {@code input}, without consuming it. */
-    public static int peekCommitteeId(ByteBuffer input) {
-        ByteBuffer fields = input.duplicate().position(input.position() + 1);
-        Bytes32.readKey(fields);
-        return Wire.readIntVarint(fields);
-    }
-
     public static SpendFields read(ByteBuffer input, DomainHasher hasher) {
         int start = input.position();
         Wire.expectByte(input, "spend version", VERSION);

@@ -6,7 +6,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.signonce.testkit.run.Scenario;
 import org.signonce.testkit.workload.CheatingSpec;
-import org.signonce.testkit.workload.OperatorSpec;
 import org.signonce.testkit.workload.Workload;
 
 /** Creates the cheating senders and dishonest operators of a workload. */
@@ -35,7 +34,7 @@ public final class Adversaries {
                     workload.operators(), workload.topology().operators()));
         }
         boolean hasEquivocator = workload.operators().stream()
-                .anyMatch(operator -> operator.behavior() == OperatorSpec.Behavior.EQUIVOCATING);
+                .anyMatch(operator -> operator.behavior().isEquivocating());
         if (!scenarios.isEmpty()) {
             scenarios.add(new EvidenceSubscriber(hasEquivocator));
         }

@@ -109,7 +109,10 @@ final class Attacker {
     /** Returns the members that give a valid vote in time for a spend without a conflict. */
     MemberSet getResponsiveMembers(int committeeId) {
         return getHonestMembers(committeeId)
-                .union(getMembersWithBehavior(getCommittee(committeeId), OperatorSpec.Behavior.EQUIVOCATING));
+                .union(getMembersWithBehavior(
+                        getCommittee(committeeId),
+                        OperatorSpec.Behavior.EQUIVOCATING,
+                        OperatorSpec.Behavior.DENYING_VOTES));
     }
 
     /**
@@ -118,7 +121,8 @@ final class Attacker {
      */
     MemberSet chooseMinimalQuorum(int committeeId, MemberSet excludedMembers) {
         Committee committee = getCommittee(committeeId);
-        MemberSet members = getMembersWithBehavior(committee, OperatorSpec.Behavior.EQUIVOCATING);
+        MemberSet members = getMembersWithBehavior(
+                committee, OperatorSpec.Behavior.EQUIVOCATING, OperatorSpec.Behavior.DENYING_VOTES);
         MemberSet candidateMembers = getHonestMembers(committeeId).subtract(excludedMembers);
         int firstMember = random.nextInt(committee.size());
         for (int step = 0; step < committee.size() && members.size() < committee.threshold(); step++) {

@@ -9,8 +9,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.MarkRequest;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
+import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
@@ -30,7 +33,7 @@ import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.rpc.Responder;
 import org.signonce.testkit.workload.OperatorSpec;
 
-/** The network of a real guarantor node, with the answers to vote requests altered. Only a slow one gives statements. */
+/** The network of a real guarantor node, with the answers to vote requests altered. Only a slow one gives true statements. */
 public final class DishonestNetwork implements Network {
     /** Frees the request's memory long after its caller has given up. */
     private static final Duration SILENCE = Duration.ofSeconds(10);
@@ -57,11 +60,16 @@ public final class DishonestNetwork implements Network {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // Both vote methods have the same response type.
+    @SuppressWarnings("unchecked") // A method's ID determines its types.
     public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
         delegate.register(method, (caller, request, responder) -> {
             if (method.id() == GuarantorMethods.REQUEST_STATEMENTS.id() && behavior != OperatorSpec.Behavior.SLOW) {
-                withholdAnswer(responder);
+                if (behavior == OperatorSpec.Behavior.DENYING_VOTES) {
+                    responder.respond((R) ((List<ReleaseRequest>) request)
+                            .stream().map(this::denyAllSpends).toList());
+                } else {
+                    withholdAnswer(responder);
+                }
                 return;
             }
             VoteRequest voteRequest = request instanceof MarkRequest markRequest
@@ -87,6 +95,16 @@ public final class DishonestNetwork implements Network {
         delegate.trustOrganization(trust);
     }
 
+    private StatementAnswer denyAllSpends(ReleaseRequest request) {
+        return new StatementAnswer.Stated(request.listRanges().stream()
+                .map(range -> Statement.sign(
+                        networkId,
+                        range,
+                        List.of(new Statement.Entry(range.offset(), range.end(), Statement.RELEASED)),
+                        operatorKey))
+                .toList());
+    }
+
     private void withholdAnswer(Responder<?> responder) {
         environment.schedule(SILENCE, () -> responder.fail(ErrorCode.UNAVAILABLE, "no answer"));
     }
@@ -110,7 +128,7 @@ public final class DishonestNetwork implements Network {
                 case INVALID_VOTES -> responder.respond(corruptVotes(honest));
                 case FALSE_REFUSALS ->
                     responder.respond(new VoteResponse(inventRefusals(), null, honest.routingTable()));
-                case EQUIVOCATING -> responder.respond(signConflicts(honest));
+                case EQUIVOCATING, DENYING_VOTES -> responder.respond(signConflicts(honest));
             }
         }
 

@@ -52,7 +52,7 @@ final class DishonestOperators implements Scenario {
         HistoryWriter history = context.createHistoryWriter("operators");
         for (OperatorSpec spec : specs) {
             PublicKey operatorKey = spec.getOperatorKey(context.getDirectory());
-            if (spec.behavior() == OperatorSpec.Behavior.EQUIVOCATING) {
+            if (spec.behavior().isEquivocating()) {
                 history.recordEquivocator(operatorKey.encode());
             }
             if (spec.bond() > 0 && context.getShare().index() == 0) {

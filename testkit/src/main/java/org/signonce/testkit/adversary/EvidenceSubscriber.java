@@ -64,6 +64,21 @@ final class EvidenceSubscriber implements Scenario {
             this.history = history;
         }
 
+        private void recordEvidence(Evidence evidence, long timeMillis) {
+            byte[] spend = evidence.firstSpend().encode();
+            switch (evidence) {
+                case Evidence.DoubleVote votes ->
+                    history.recordEvidence(
+                            spend,
+                            votes.secondSpend().encode(),
+                            evidence.operator().encode(),
+                            evidence.verify(),
+                            timeMillis);
+                case Evidence.DeniedVote denial ->
+                    history.recordDenialEvidence(spend, denial.statement().encode(), evidence.verify(), timeMillis);
+            }
+        }
+
         void readPage(FeedCursor cursor) {
             client.readFeed(watchtower, new FeedQuery(cursor, false, POLL_WAIT_MILLIS), result -> {
                 if (isFinished) {
@@ -71,15 +86,7 @@ final class EvidenceSubscriber implements Scenario {
                 }
                 if (result instanceof CallResult.Success<FeedPage>(FeedPage page)) {
                     long timeMillis = System.currentTimeMillis();
-                    page.evidence().stream()
-                            .filter(Evidence.DoubleVote.class::isInstance)
-                            .map(Evidence.DoubleVote.class::cast)
-                            .forEach(evidence -> history.recordEvidence(
-                                    evidence.firstSpend().encode(),
-                                    evidence.secondSpend().encode(),
-                                    evidence.operator().encode(),
-                                    evidence.verify(),
-                                    timeMillis));
+                    page.evidence().forEach(evidence -> recordEvidence(evidence, timeMillis));
                     readPage(page.nextCursor());
                 } else {
                     loop.schedule(RETRY_DELAY, () -> readPage(cursor));

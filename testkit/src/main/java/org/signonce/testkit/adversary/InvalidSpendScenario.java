@@ -233,6 +233,8 @@ final class InvalidSpendScenario extends PeriodicScenario {
         }
 
         private void recordAnswer(Flaw flaw, String recipient, boolean isAccepted) {
+            attacker.addCount(
+                    "invalid_spends.%s.refused".formatted(flaw.name().toLowerCase(Locale.ROOT)), isAccepted ? 0 : 1);
             attacker.getHistory()
                     .recordInvalidRequest(flaw.name().toLowerCase(Locale.ROOT) + " at " + recipient, isAccepted);
         }

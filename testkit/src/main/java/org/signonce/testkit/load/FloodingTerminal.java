@@ -56,13 +56,8 @@ public final class FloodingTerminal implements Scenario {
     }
 
     @Override
-    public void beginWarmup() {
-        Objects.requireNonNull(sender).startSending();
-    }
-
-    @Override
     public void start() {
-        Objects.requireNonNull(sender).isMeasuring = true;
+        Objects.requireNonNull(sender).startSending();
     }
 
     @Override
@@ -81,7 +76,6 @@ public final class FloodingTerminal implements Scenario {
         private final Signature signature;
         private long startMillis;
         private long sentCount;
-        volatile boolean isMeasuring;
         volatile boolean isStopped;
 
         Sender(RunContext context, FundedLocks locks, Signature signature) {
@@ -128,10 +122,10 @@ public final class FloodingTerminal implements Scenario {
                     .getGatewayGroupIndex(requests.getFirst().payment().spend().partitionKey());
             List<Endpoint> gateways =
                     context.getDirectory().gatewayGroups().get(groupIndex).members();
-            context.getCounters().add("flood_requests", isMeasuring ? requests.size() : 0);
+            context.getCounters().add("flood_requests", requests.size());
             client.submitPayments(
                     gateways.get(environment.getRandom().nextInt(gateways.size())), requests, (index, outcome) -> {
-                        if (isMeasuring && outcome.refusal() == RefusalCode.OVERLOADED) {
+                        if (outcome.refusal() == RefusalCode.OVERLOADED) {
                             context.getCounters().increment("flood_requests_refused_unverified");
                         }
                         if (outcome.isAccepted()) {

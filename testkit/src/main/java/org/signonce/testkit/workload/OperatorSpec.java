@@ -19,7 +19,12 @@ public record OperatorSpec(int operator, Behavior behavior, long delayMillis, lo
         SILENT_ON_RACES,
         INVALID_VOTES,
         FALSE_REFUSALS,
-        EQUIVOCATING
+        EQUIVOCATING,
+        DENYING_VOTES;
+
+        public boolean isEquivocating() {
+            return this == EQUIVOCATING || this == DENYING_VOTES;
+        }
     }
 
     public OperatorSpec {

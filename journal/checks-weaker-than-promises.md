@@ -1,0 +1,20 @@
+# Checks that were weaker than their promises
+
+**Found by** an independent tester (a model), who compared the tests and their history with the guarantees.
+
+| Check | Gap | Now |
+|---|---|---|
+| Simulation, failed taps | One paid conflict, or too few operators without a conflict, excused a whole tap | Each coin is consumed on the ledger, or more than n-k operators block it |
+| Simulation, evidence | Any earlier conviction passed, and only votes at gateways under 5 s apart counted | Each pair needs its own evidence, and each claim evidence against 2k-n operators |
+| History checker, statements | Evidence of a denied vote was dropped, and no operator denied one | It is decoded, verified and timed; `denying_votes` produces it |
+| History checker, failed taps | 1% of failed taps, or 2,000 returns a second, suspended the deadline | Only injected faults and irregular seals do |
+| `AdversarySystemTest`, `WideCommitteeTest` | Late evidence passed, and the refused tap bypassed the terminal | 5 s; five colluders meet a terminal's reversal and a release |
+| Returns in system tests | A cumulative counter | The exact destination, and a payment with the returned amount |
+| Black-box audit | One suite of four, and one form of lock proof | All suites and both forms |
+| Flood | It began in the warm-up, which hid its first second | It begins with the measurement |
+| Rolling restart | Tap timeouts of 20 s | Also 300 ms, in simulated time |
+
+One check demanded too much. In about 1% of the seeds, a second device asked for its offsets and more than n-k colluders reported the whole lock as signed.
+Payments are promised only while k members are healthy. The check now accepts a fully skipped lock if that device received more than n-k false answers.
+
+Still missing: deadlines during overlapping random faults, times for the TypeScript terminal's taps, and the [checker's omissions](../docs/checker.md#what-it-does-not-check).
