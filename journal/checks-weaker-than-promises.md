@@ -14,7 +14,8 @@
 | Flood | It began in the warm-up, which hid its first second | It begins with the measurement |
 | Rolling restart | Tap timeouts of 20 s | Also 300 ms, in simulated time |
 
-One check demanded too much. In about 1% of the seeds, a second device asked for its offsets and more than n-k colluders reported the whole lock as signed.
+Two checks demanded too much. In about 1% of the seeds, a second device asked for its offsets and more than n-k colluders reported the whole lock as signed.
 Payments are promised only while k members are healthy. The check now accepts a fully skipped lock if that device received more than n-k false answers.
+In seed 7340553, three erratic members of a 4-of-5 committee named false addresses, so a reversal never had k marks. With more than n-k erratic members, a recorded reversal may now stay not final.
 
 Still missing: deadlines during overlapping random faults, times for the TypeScript terminal's taps, and the [checker's omissions](../docs/checker.md#what-it-does-not-check).

@@ -84,7 +84,7 @@ final class DirectTerminal implements PointOfSale {
         merchant.addSale(payment).state = Sale.State.FAILED;
         onReversing.accept(payment);
         openTapCount++;
-        sendReversal(payment, outcome -> {
+        sendReversal(payment, testbed.simulation.getNowNanos(), outcome -> {
             openTapCount--;
             onFinal.accept(outcome);
         });
@@ -180,12 +180,17 @@ final class DirectTerminal implements PointOfSale {
                 }));
     }
 
-    private void sendReversal(Payment payment, Consumer<SettlementOutcome> onFinal) {
+    private void sendReversal(Payment payment, long startNanos, Consumer<SettlementOutcome> onFinal) {
         var reversal =
                 NamedReversal.ofCheckedSpend(new ReversalRequest(credential, payment), /* awaitsFinality= */ true);
         gateways.reverseTaps(drawGateway(), List.of(reversal), REVERSAL_TIMEOUT, (_, outcome) -> {
+            if (outcome.refusal() == RefusalCode.REVERSAL_NOT_FINAL && isFinalityWithheld(payment, startNanos)) {
+                testbed.counters.increment("final_reversal.withheld");
+                onFinal.accept(outcome);
+                return;
+            }
             if (outcome.isRetryable()) {
-                environment.schedule(RETRY_DELAY, () -> sendReversal(payment, onFinal));
+                environment.schedule(RETRY_DELAY, () -> sendReversal(payment, startNanos, onFinal));
                 return;
             }
             testbed.require(
@@ -193,6 +198,16 @@ final class DirectTerminal implements PointOfSale {
             testbed.counters.increment("final_reversal", outcome.state());
             onFinal.accept(outcome);
         });
+    }
+
+    /** Finality needs the marks of k members, which more than n - k erratic ones can withhold for ever. */
+    private boolean isFinalityWithheld(Payment payment, long startNanos) {
+        NetworkScenario.Operators operators = testbed.scenario.operators();
+        long nowNanos = testbed.simulation.getNowNanos();
+        return operators.behavior() == NetworkScenario.Behavior.ERRATIC
+                && !operators.hasHonestQuorum(payment.spend().committeeId())
+                && testbed.faultHistory.isHealthySince(nowNanos)
+                && nowNanos - startNanos > FaultHistory.RECOVERY_TIME.toNanos();
     }
 
     private void resubmitPayment(Payment payment) {

@@ -1,5 +1,6 @@
 package org.signonce.simulator.network;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,6 +31,9 @@ final class RecordMonitor {
 
     private final Map<LockKey, Set<String>> requestedHosts = new HashMap<>();
 
+    private final Map<LockKey, Set<Spend>> requestedSpends = new HashMap<>();
+    private final List<Spend> decidedSpends = new ArrayList<>();
+
     RecordMonitor(Testbed testbed) {
         this.testbed = testbed;
     }
@@ -39,6 +43,18 @@ final class RecordMonitor {
         ranges.forEach(range -> requestedHosts
                 .computeIfAbsent(new LockKey(operator, range.lockId()), _ -> new HashSet<>())
                 .add(host));
+    }
+
+    void addVoteRequest(PublicKey operator, String host, Spend spend) {
+        addRequest(operator, host, spend.inputs());
+        spend.inputs()
+                .forEach(input -> requestedSpends
+                        .computeIfAbsent(new LockKey(operator, input.lockId()), _ -> new HashSet<>())
+                        .add(spend));
+    }
+
+    void addDecidedSpend(Spend spend) {
+        decidedSpends.add(spend);
     }
 
     void addVote(PublicKey operator, Spend spend) {
@@ -68,7 +84,7 @@ final class RecordMonitor {
             LockKey key = new LockKey(operator, lockId);
             Hash recordId = findRecordId(key, coin);
             if (INTERVAL.equals(recordId)) {
-                silentCount += mayHaveMergedReplicas(key) ? 1 : 0;
+                silentCount += mayHaveMergedReplicas(key) || mayHaveMergedSettledSpend(key, coin) ? 1 : 0;
             } else if (recordId != null && !recordId.equals(Statement.RELEASED) && blocksRelease.test(recordId)) {
                 holderCounts.merge(recordId, 1, Integer::sum);
             }
@@ -77,10 +93,19 @@ final class RecordMonitor {
                 > committee.size() - committee.threshold();
     }
 
-    /** No run reaches the bounds on records, so only a union of different replicas may put unspent coins in an interval. */
+    /** No run reaches the bounds on records, so only a union of different records may put unspent coins in an interval. */
     private boolean mayHaveMergedReplicas(LockKey key) {
         return !testbed.scenario.faults().isEmpty()
                 && requestedHosts.getOrDefault(key, Set.of()).size() > 1;
+    }
+
+    /** An operator that follows the ledger merges each settled spend with the records that it overlaps. */
+    private boolean mayHaveMergedSettledSpend(LockKey key, long coin) {
+        Input coinRange = new Input(key.lockId, coin, 1);
+        return testbed.scenario.operators().getQuorumOverlap() < NetworkScenario.SAFE_QUORUM_OVERLAP
+                && requestedSpends.getOrDefault(key, Set.of()).stream()
+                        .filter(spend -> spend.inputs().stream().anyMatch(coinRange::overlaps))
+                        .anyMatch(spend -> decidedSpends.stream().anyMatch(spend::conflictsWith));
     }
 
     private @Nullable Hash findRecordId(LockKey key, long coin) {

@@ -145,7 +145,7 @@ final class VoteMonitor {
         for (Payment payment : payments) {
             firstRequests.computeIfAbsent(
                     payment.id(), _ -> new Request(payment.spend(), testbed.simulation.getNowNanos()));
-            records.addRequest(getOperator(node), node.host(), payment.spend().inputs());
+            records.addVoteRequest(getOperator(node), node.host(), payment.spend());
         }
     }
 
