@@ -115,6 +115,10 @@ public final class CertificateStore {
                 bundle -> outbox.append(partition, getTimeBoundMillis(), bundle, claims, onWritten));
     }
 
+    public boolean isDiskStalled() {
+        return outbox.isDiskStalled();
+    }
+
     public boolean isWritable() {
         return outbox.isWritable();
     }

@@ -48,6 +48,7 @@ public final class Outbox {
     private @Nullable OutboxRebuilder rebuilder;
     private long nextSequence;
     private long lastTickMillis;
+    private boolean isDiskStalled;
     private long ownSpilledCount;
 
     /** No spilled record of this process has a lower sequence. */
@@ -251,6 +252,10 @@ public final class Outbox {
         return rebuilder != null && rebuilder.isComplete();
     }
 
+    boolean isDiskStalled() {
+        return isDiskStalled;
+    }
+
     public boolean isHalfFull() {
         return capacity.isHalfFull();
     }
@@ -358,6 +363,7 @@ public final class Outbox {
             replica.resetContactTimes();
         }
         lastTickMillis = nowMillis;
+        isDiskStalled = store.detectStall();
         replicator.sendHeartbeat(createHeartbeat());
         // The copy shows which recovered certificates have lost their payment IDs.
         if (kind != OutboxKind.CERTIFICATES || !recentSpends.isCopying()) {
@@ -383,7 +389,7 @@ public final class Outbox {
             }
             liveSequences.add(id.sequence());
         }
-        return new Heartbeat(incarnation, getProcessor().isStalled(), sequenceLimit, liveSequences);
+        return new Heartbeat(incarnation, isDiskStalled || getProcessor().isStalled(), sequenceLimit, liveSequences);
     }
 
     private void registerGauge(String suffix, String help, LongSupplier value) {

@@ -42,6 +42,8 @@ final class OutboxStore {
     private final NetworkId networkId;
     private final RecordLog log;
     private final int indexCapacity;
+    private final StallDetector writeStall = new StallDetector();
+    private final StallDetector readStall = new StallDetector();
     private final Consumer<OutboxEntry> indexListener;
     private final TreeMap<Long, OutboxEntry> entriesByPosition = new TreeMap<>();
     private final TreeMap<RecordId, OutboxEntry> entriesById = new TreeMap<>();
@@ -63,6 +65,7 @@ final class OutboxStore {
 
     private long spillPosition;
     private long spilledCount;
+    private long finishedReadCount;
     private boolean isLoading;
     private int scanCount;
     private long exportCount;
@@ -206,6 +209,7 @@ final class OutboxStore {
         Long position = entry.position;
         readPositions.add(position);
         log.read(position, bytes -> {
+            finishedReadCount++;
             readPositions.remove(position);
             callback.accept(
                     ((OutboxLogEntry.Addition) decodeEntry(bytes)).record().payload());
@@ -295,6 +299,16 @@ final class OutboxStore {
         if (getRecordCount() == 0) {
             recordEndPosition = log.getEndPosition();
         }
+    }
+
+    /** Returns whether the log's writes or reads hang. It must be called periodically. */
+    boolean detectStall() {
+        long nowMillis = environment.getMonotonicMillis();
+        boolean areWritesStalled =
+                writeStall.detectStall(log.getPendingBytes() > 0, log.getDurablePosition(), nowMillis);
+        boolean areReadsStalled =
+                readStall.detectStall(scanCount > 0 || !readPositions.isEmpty(), finishedReadCount, nowMillis);
+        return areWritesStalled || areReadsStalled;
     }
 
     boolean isWriteQueueFull() {
@@ -406,6 +420,7 @@ final class OutboxStore {
     private void scanLog(long position, Consumer<List<RecordLog.Entry>> callback) {
         scanCount++;
         log.scan(position, SCAN_BYTES, scanned -> {
+            finishedReadCount++;
             scanCount--;
             // Consecutive scans would prevent every periodic checkpoint.
             writeCheckpoint();

@@ -75,10 +75,11 @@ final class SpendCompleter implements Outbox.Processor {
         }
     }
 
-    /** A gateway that reaches no quorum or no ledger may be the only one. */
+    /** A gateway that reaches no quorum or no ledger, or cannot store certificates, may be the only one. */
     @Override
     public boolean isStalled() {
-        return environment.getMonotonicMillis() < stalledUntilMillis;
+        return environment.getMonotonicMillis() < stalledUntilMillis
+                || roundContext.certificates().isDiskStalled();
     }
 
     /** Returns whether there is capacity for work that anonymous callers ask for, which must not delay reversals. */

@@ -23,6 +23,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.DelayRange;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
@@ -198,6 +199,20 @@ class OutboxSpillTest {
         simulation.getNetwork().setLossProbability(0);
 
         assertDrained();
+    }
+
+    @Test
+    void peersProcessTheRecordsOfAMemberWhoseDiskHangs() {
+        startGroup(7);
+        appendRecords(10 * INDEX_CAPACITY, 2);
+        members.getFirst().machine.setDiskLatency(DelayRange.ofMillis(3_600_000, 3_600_000));
+        appendRecords(10 * INDEX_CAPACITY, 2);
+
+        isLedgerUp = true;
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(durableNumbers).hasSize(20 * INDEX_CAPACITY);
+        assertThat(new HashSet<>(processedNumbers)).hasSameSizeAs(durableNumbers);
     }
 
     @Test
