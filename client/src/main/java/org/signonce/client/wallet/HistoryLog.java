@@ -17,7 +17,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.disk.LogSeal;
 import org.signonce.runtime.storage.RecordLog;
 
-/** The newest finished spends and received locks of a wallet. It also answers the repetition of a finished transfer, and holds the digest of each payout list. */
+/** The newest finished spends and received locks of a wallet. It also answers the repetition of a finished transfer, and holds the digest and the refusals of each payout list. */
 final class HistoryLog {
     static final int MAX_RECORDS = 200_000;
 
@@ -27,12 +27,15 @@ final class HistoryLog {
     private static final int ENTRY_FORMAT = 1;
 
     private static final int PAYOUT_DIGEST_FORMAT = 2;
+    private static final int REFUSAL_FORMAT = 3;
+    private static final int MAX_CODE_BYTES = 64;
 
     private final NetworkId networkId;
     private final LogSeal seal;
     private final RecordLog log;
     private final SequencedMap<Key, Long> positionsByKey = new LinkedHashMap<>();
     private final SequencedMap<Key, Hash> payoutDigestsByKey = new LinkedHashMap<>();
+    private final SequencedMap<Key, WalletException.Code> refusalsByKey = new LinkedHashMap<>();
 
     /** The nonce of a transfer's payment ID, or the start of any other entry's ID. It precedes the record, for a fast replay. */
     private record Key(long high, long low) {
@@ -57,11 +60,16 @@ final class HistoryLog {
             ByteReader reader = new ByteReader(networkId, entry.payload());
             int format = reader.readByte();
             switch (format) {
-                case ENTRY_FORMAT -> addPosition(Key.readFrom(reader), entry.position());
-                case PAYOUT_DIGEST_FORMAT -> addPayoutDigest(Key.readFrom(reader), Hash.readFrom(reader));
+                case ENTRY_FORMAT -> putNewest(positionsByKey, Key.readFrom(reader), entry.position());
+                case PAYOUT_DIGEST_FORMAT -> putNewest(payoutDigestsByKey, Key.readFrom(reader), Hash.readFrom(reader));
+                case REFUSAL_FORMAT ->
+                    putNewest(
+                            refusalsByKey,
+                            Key.readFrom(reader),
+                            WalletException.Code.valueOf(reader.readString("refusal code", MAX_CODE_BYTES)));
                 default ->
                     throw new DecodeException(
-                            "history record version=%d is not in [1, %d]".formatted(format, PAYOUT_DIGEST_FORMAT));
+                            "history record version=%d is not in [1, %d]".formatted(format, REFUSAL_FORMAT));
             }
         });
     }
@@ -73,8 +81,10 @@ final class HistoryLog {
                 ? Key.ofTransfer(spend.paymentId())
                 : new Key(record.entry().id().word0(), record.entry().id().word1());
         if (!positionsByKey.containsKey(key)) {
-            addPosition(
-                    key, log.append(key.beginRecord(ENTRY_FORMAT).write(record).toByteArray()));
+            putNewest(
+                    positionsByKey,
+                    key,
+                    log.append(key.beginRecord(ENTRY_FORMAT).write(record).toByteArray()));
             seal.scheduleUpdate();
         }
     }
@@ -91,8 +101,22 @@ final class HistoryLog {
     void appendPayoutDigest(PaymentId listId, Hash digest) {
         Key key = Key.ofTransfer(listId);
         log.append(key.beginRecord(PAYOUT_DIGEST_FORMAT).write(digest).toByteArray());
-        addPayoutDigest(key, digest);
+        putNewest(payoutDigestsByKey, key, digest);
         seal.scheduleUpdate();
+    }
+
+    Optional<WalletException.Code> findRefusal(PaymentId paymentId) {
+        return Optional.ofNullable(refusalsByKey.get(Key.ofTransfer(paymentId)));
+    }
+
+    /** Records that no transfer with {@code paymentId} is signed, or ever will be. */
+    void appendRefusal(PaymentId paymentId, WalletException.Code code) {
+        Key key = Key.ofTransfer(paymentId);
+        if (!refusalsByKey.containsKey(key)) {
+            log.append(key.beginRecord(REFUSAL_FORMAT).writeString(code.name()).toByteArray());
+            putNewest(refusalsByKey, key, code);
+            seal.scheduleUpdate();
+        }
     }
 
     /** Returns up to {@code limit} listed records, newest first. */
@@ -142,17 +166,10 @@ final class HistoryLog {
         });
     }
 
-    private void addPosition(Key key, long position) {
-        positionsByKey.put(key, position);
-        if (positionsByKey.size() > MAX_RECORDS) {
-            positionsByKey.pollFirstEntry();
-        }
-    }
-
-    private void addPayoutDigest(Key key, Hash digest) {
-        payoutDigestsByKey.put(key, digest);
-        if (payoutDigestsByKey.size() > MAX_RECORDS) {
-            payoutDigestsByKey.pollFirstEntry();
+    private static <V> void putNewest(SequencedMap<Key, V> values, Key key, V value) {
+        values.put(key, value);
+        if (values.size() > MAX_RECORDS) {
+            values.pollFirstEntry();
         }
     }
 }

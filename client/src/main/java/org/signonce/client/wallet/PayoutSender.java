@@ -30,7 +30,8 @@ record PayoutSender(TransferService transfers, RequestIndex requests, List<Payou
                         : checkSignedPayouts();
         return isRepeated
                 .thenCompose(isKnown -> commitDigest(listId, isKnown))
-                .thenCompose(_ -> sendRemaining(new ArrayList<>()));
+                .thenCompose(_ -> sendRemaining(new ArrayList<>()))
+                .thenCompose(results -> requests.store().history.commitRecords().thenApply(_ -> results));
     }
 
     /**
@@ -96,10 +97,26 @@ record PayoutSender(TransferService transfers, RequestIndex requests, List<Payou
 
     private CompletableFuture<Payout.Result> sendPayout(int index) {
         Payout payout = payouts.get(index);
-        return Futures.run(() -> transfers.send(payout, RequestIndex.createPayoutKey(requestKey, index)))
+        String payoutKey = RequestIndex.createPayoutKey(requestKey, index);
+        return Futures.run(() -> transfers.send(payout, payoutKey))
+                .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof WalletException refusal
+                        ? recordRefusal(payout, payoutKey, refusal)
+                        : CompletableFuture.failedFuture(failure))
                 .thenApply(transfer -> new Payout.Result(payout, transfer, null))
                 .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof WalletException refusal
                         ? CompletableFuture.completedFuture(new Payout.Result(payout, null, refusal))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * Makes a refusal final, because the caller may pay that recipient under a new ID and still have to repeat the list. A payout
+     * that is signed, as by a concurrent call, has the outcome of its spend instead.
+     */
+    private CompletableFuture<Transfer> recordRefusal(Payout payout, String payoutKey, WalletException refusal) {
+        if (requests.findSpend(payoutKey).isPresent()) {
+            return transfers.send(payout, payoutKey);
+        }
+        requests.store().history.appendRefusal(requests.signer().derivePaymentId(payoutKey), refusal.getCode());
+        return CompletableFuture.failedFuture(refusal);
     }
 }

@@ -23,7 +23,7 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
                                         findSpend(createPayoutKey(key, index)).isPresent()));
     }
 
-    /** Returns the spend of a pending or finished transfer. */
+    /** Returns the spend of a pending or finished transfer, or the failure of a refused payout. */
     Optional<CompletableFuture<Spend>> findSpend(String requestKey) {
         PaymentId paymentId = signer.derivePaymentId(requestKey);
         return Optional.ofNullable(store.state.openSpends.get(paymentId))
@@ -31,7 +31,13 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
                 .or(() -> store.history
                         .findTransfer(paymentId)
                         .map(read -> read.thenApply(
-                                record -> Objects.requireNonNull(record.spend(), "spend of a transfer"))));
+                                record -> Objects.requireNonNull(record.spend(), "spend of a transfer"))))
+                .or(() -> store.history
+                        .findRefusal(paymentId)
+                        .map(code -> CompletableFuture.failedFuture(new WalletException(
+                                code,
+                                "%s was refused with %s and cost nothing; send it again as a new request"
+                                        .formatted(requestKey, code)))));
     }
 
     /** Call this in the event loop turn that stores a new request. */

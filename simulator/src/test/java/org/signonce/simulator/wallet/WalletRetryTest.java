@@ -328,6 +328,22 @@ class WalletRetryTest {
         }
     }
 
+    @Test
+    void payoutThatWasReportedAsRefusedIsNotPaidByARepetition() {
+        Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_500);
+        List<Payout> payouts = Collections.nCopies(2, new Payout(shop.credential.merchant(), 1_000));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            List<Payout.Result> results = shop.await(sender.wallet.sendAll(payouts, "wages"));
+            assertThat(results.getFirst().isAccepted()).isTrue();
+            assertThat(results.getLast().refusal())
+                    .extracting("code")
+                    .isEqualTo(WalletException.Code.INSUFFICIENT_FUNDS);
+            sender.restartAfterPowerLoss();
+            sender.fundLocks(5_000);
+        }
+    }
+
     private void assertReuseIsRefused(CompletableFuture<?> call) {
         assertThatThrownBy(() -> shop.await(call)).extracting("code").isEqualTo(WalletException.Code.PAYMENT_ID_REUSED);
     }
