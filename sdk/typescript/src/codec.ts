@@ -91,7 +91,13 @@ export const u8: Codec<number> = {
 export const u64: Codec<bigint> = transform(
   fixedHex(8),
   (hex) => BigInt(`0x${hex}`),
-  (value) => value.toString(16).padStart(16, "0"),
+  (value) => {
+    requireValid(
+      typeof value === "bigint" && BigInt.asUintN(64, value) === value,
+      `${value} is no bigint in [0, 2^64)`,
+    );
+    return value.toString(16).padStart(16, "0");
+  },
 );
 
 export const varint: Codec<bigint> = {

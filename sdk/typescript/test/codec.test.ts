@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Codec, decode, EncodingError, encode, formatHex, list, parseHex, varint } from "../src/codec.js";
+import { type Codec, decode, EncodingError, encode, formatHex, list, parseHex, u64, varint } from "../src/codec.js";
 import { keyCodec } from "../src/crypto.js";
 import { parseCredential, paymentOutcomeCodec } from "../src/gateway.js";
 import { committeeCodec, lockCodec, lockProofCodec, signedSpendCodec, spendCodec } from "../src/objects.js";
@@ -91,4 +91,9 @@ test("the error for a malformed API key does not contain the key", () => {
     () => parseCredential("so1_secret"),
     (error: Error) => !error.message.includes("secret"),
   );
+});
+
+test("a 64-bit ID that is no bigint in range is refused instead of being read as hexadecimal", () => {
+  for (const id of ["1042", "abc", 2 ** 60, -1n, 1n << 64n])
+    assert.throws(() => encode(u64, id as bigint), EncodingError);
 });
