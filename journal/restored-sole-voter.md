@@ -13,6 +13,8 @@ A node that starts as the only voter leads nothing until `SoleVoterCheck` passes
 
 No command announced a growth before 0.4.0. So the leader of an operator that began with one node also reports, every 30 s, to the ledger nodes and gateways that it has several voters, and they store that.
 
+A recovery from a total loss also starts with one voter. It relies on that report alone, which names the map's lineage.
+
 Gateways count only while no ledger node answers, and only if they run 0.4.0. Adding the second node waits until one gateway of every group has the announcement, so no whole group can be without it.
 
 ## Failed attempts
@@ -21,6 +23,7 @@ Gateways count only while no ledger node answers, and only if they run 0.4.0. Ad
 - Asking only the ledger: a one-node operator could not restart during a ledger outage. `GatewayRestartTest` showed it.
 - Accepting the stored copies of a gateway group: a tester (a model) got a second vote through a group that was down during the growth.
 - Letting a node publish the missing announcement would let a stolen node change its operator's addresses. It was not built.
+- After a total loss, asking every node of the first map: a tester (a model) found that one removed or dead machine blocked the recovery.
 - Revoking the first node's certificate at the growth does not stop its votes, which the voting key signs.
 
 ## Cost
@@ -35,4 +38,4 @@ An operator that grew under an earlier release is protected only once its leader
 
 ## Test
 
-`ShardMapConsensusTest.nodeThatIsRestoredAsTheOnlyVoterStoresNoMap` and `restoredFirstNodeOfAnOperatorThatGrewUnderAnEarlierReleaseDoesNotLead`, and `AnnouncementOutageTest`.
+`ShardMapConsensusTest.nodeThatIsRestoredAsTheOnlyVoterStoresNoMap` and the two `...DoesNotLead` tests, and `AnnouncementOutageTest`.

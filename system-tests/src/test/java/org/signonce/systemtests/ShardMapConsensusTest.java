@@ -78,6 +78,24 @@ class ShardMapConsensusTest {
         }
     }
 
+    @Test
+    void recoveryFromATotalLossNeedsNoAbsentNodeAndItsRestoredFirstNodeDoesNotLead() throws Exception {
+        try (var group = new ShardMapGroup(directory, 5)) {
+            group.initializeAfterTotalLoss(0, 1, 2, 3);
+            group.backUpDisk(0);
+            group.startNodes(0, 1, 2, 3);
+            group.waitForVoters(0, 1, 2, 3);
+            group.waitForGrowthReport();
+            group.stopNodes(0, 1, 2, 3);
+
+            group.restoreDisk(0);
+            group.startNodes(0);
+
+            waitForLeadershipOrReason(group.getPeer(0), "so it is an old copy");
+            assertThat(group.findLeader()).isEmpty();
+        }
+    }
+
     /** Returns the map in the backup. All nodes are stopped. */
     private static ShardMap backUpFirstNodeAndGrow(ShardMapGroup group) throws Exception {
         group.startNodes(0, 1, 2, 3);
@@ -89,7 +107,7 @@ class ShardMapConsensusTest {
                 .compareAndSet(group.readMap().withNodes(group.getNodes()))
                 .getOrThrow();
         group.waitForVoters(0, 1, 2, 3);
-        group.waitForGrowthReport(0);
+        group.waitForGrowthReport();
         group.stopNodes(0, 1, 2, 3);
         return first;
     }

@@ -23,7 +23,6 @@ import org.signonce.guarantor.control.ratis.RatisShardMapStore;
 import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.protocol.access.AccessMethods;
-import org.signonce.protocol.access.GrowthReport;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.crypto.NetworkId;
@@ -150,19 +149,10 @@ final class ShardMapGroup implements AutoCloseable {
         }
     }
 
-    void waitForGrowthReport(int index) throws Exception {
-        ProductionEnvironment client = getPeer(index).environment();
-        var query = new GrowthReport(ORGANIZATION, false);
+    void waitForGrowthReport() throws Exception {
         waitUntil(
                 "the leader reports the growth",
-                () -> client.<CallResult<Boolean>>await(callback -> client.getNetwork()
-                                .call(
-                                        announcementSource,
-                                        AccessMethods.EXCHANGE_GROWTH,
-                                        query,
-                                        ClusterExtension.TIMEOUT,
-                                        callback))
-                        .equals(new CallResult.Success<>(true)));
+                () -> !announcer.getStorage().listSnapshots().isEmpty());
     }
 
     void withdrawAnnouncement() {

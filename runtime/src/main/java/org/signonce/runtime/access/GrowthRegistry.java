@@ -1,8 +1,8 @@
 package org.signonce.runtime.access;
 
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.GrowthReport;
 import org.signonce.protocol.codec.ByteReader;
@@ -24,7 +24,8 @@ public final class GrowthRegistry {
     private static final int FORMAT_VERSION = 1;
 
     private final Environment environment;
-    private final Set<String> organizations = new TreeSet<>();
+    private final Map<String, GrowthReport> reportsByOrganization = new TreeMap<>();
+    private boolean isWriting;
 
     public GrowthRegistry(Environment environment) {
         this.environment = environment;
@@ -47,27 +48,34 @@ public final class GrowthRegistry {
         environment.getNetwork().register(AccessMethods.EXCHANGE_GROWTH, (caller, report, responder) -> {
             if (report.hasGrown()
                     && report.organization().equals(caller.organization())
-                    && organizations.add(report.organization())) {
+                    && !report.equals(reportsByOrganization.put(report.organization(), report))) {
                 writeSnapshot();
             }
-            responder.respond(organizations.contains(report.organization()));
+            GrowthReport stored = reportsByOrganization.get(report.organization());
+            responder.respond(stored != null && stored.lineageId() == report.lineageId());
         });
     }
 
     private void loadSnapshot(ByteReader content) {
-        organizations.addAll(content.readFully(reader -> {
-            reader.expectVersion(SNAPSHOT_NAME, FORMAT_VERSION);
-            return reader.readList(
-                    "organization count",
-                    Integer.MAX_VALUE,
-                    names -> names.readString("organization", GrowthReport.MAX_ORGANIZATION_BYTES));
-        }));
+        content.readFully(reader -> {
+                    reader.expectVersion(SNAPSHOT_NAME, FORMAT_VERSION);
+                    return reader.readList("report count", Integer.MAX_VALUE, GrowthReport::readFrom);
+                })
+                .forEach(report -> reportsByOrganization.put(report.organization(), report));
     }
 
     private void writeSnapshot() {
-        ByteWriter writer = new ByteWriter()
-                .writeByte(FORMAT_VERSION)
-                .writeList(List.copyOf(organizations), ByteWriter::writeString);
-        environment.getStorage().writeSnapshotBlocking(SNAPSHOT_NAME, writer.toByteArray());
+        if (isWriting) {
+            return;
+        }
+        isWriting = true;
+        List<GrowthReport> reports = List.copyOf(reportsByOrganization.values());
+        ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeList(reports);
+        environment.getStorage().writeSnapshot(SNAPSHOT_NAME, writer.toByteArray(), () -> {
+            isWriting = false;
+            if (!reports.containsAll(reportsByOrganization.values())) {
+                writeSnapshot();
+            }
+        });
     }
 }

@@ -31,6 +31,7 @@ import org.signonce.runtime.disk.DiskStorage;
 import org.signonce.runtime.metrics.Metrics;
 import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.storage.Storage;
+import org.signonce.runtime.storage.UnusableDataException;
 import org.signonce.runtime.transport.RpcNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,8 @@ import org.slf4j.LoggerFactory;
 public final class ProductionEnvironment implements Environment, AutoCloseable {
     /** The exit code of a process that halts itself. */
     public static final int HALT_EXIT_CODE = 70;
+
+    private static final int UNUSABLE_DATA_EXIT_CODE = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(ProductionEnvironment.class);
 
@@ -297,7 +300,8 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
             LOG.error("{} halted: {}", name, reason, cause);
         } finally {
             if (exitsOnHalt) {
-                Runtime.getRuntime().halt(HALT_EXIT_CODE);
+                Runtime.getRuntime()
+                        .halt(cause instanceof UnusableDataException ? UNUSABLE_DATA_EXIT_CODE : HALT_EXIT_CODE);
             }
         }
     }

@@ -9,7 +9,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
-/** Tells the {@link GrowthWitnesses} that the shard map has several voters, which no command announced before 0.4.0. */
+/** Tells the {@link GrowthWitnesses} that the shard map has several voters. */
 final class GrowthReporter {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
 
@@ -17,16 +17,17 @@ final class GrowthReporter {
     private static final Duration REPEAT_INTERVAL = Duration.ofSeconds(30);
 
     private final Environment environment;
-    private final GrowthReport report;
+    private final String organization;
     private final Map<Endpoint, Long> dueMillisByWitness = new LinkedHashMap<>();
 
     GrowthReporter(Environment environment, String organization, GrowthWitnesses witnesses) {
         this.environment = environment;
-        report = new GrowthReport(organization, true);
+        this.organization = organization;
         witnesses.listNodes().forEach(witness -> dueMillisByWitness.put(witness, Long.MIN_VALUE));
     }
 
-    void sendDueReports() {
+    void sendDueReports(long lineageId) {
+        var report = new GrowthReport(organization, lineageId, true);
         long nowMillis = environment.getMonotonicMillis();
         for (Map.Entry<Endpoint, Long> entry : dueMillisByWitness.entrySet()) {
             if (entry.getValue() <= nowMillis) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.storage.MissingDataException;
 
 /**
  * Ratis's storage directory, and the fsync calls that Ratis omits. Ratis 3.3.1 syncs the content of its log and of its
@@ -20,11 +21,12 @@ record RaftDirectory(Path root, UUID groupId) {
     }
 
     /** Ratis formats a missing directory, and the peer would then vote under its old ID without its votes and log. */
-    void requireLogIfFormatted() throws IOException {
+    void requireLogIfFormatted() {
         Path termFile = getLogDirectory().resolve("raft-meta");
         if (Files.exists(getMarkerFile()) && !Files.exists(termFile)) {
-            throw new IOException("%s is missing; run 'signonce init' on an empty data directory to join as a new peer"
-                    .formatted(termFile));
+            throw new MissingDataException(
+                    "%s is missing; run 'signonce init' on an empty data directory to join as a new peer"
+                            .formatted(termFile));
         }
     }
 

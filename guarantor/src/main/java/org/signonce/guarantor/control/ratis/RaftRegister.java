@@ -1,6 +1,9 @@
 package org.signonce.guarantor.control.ratis;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.SyncFailedException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +41,9 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.storage.CorruptDataException;
+import org.signonce.runtime.storage.StorageException;
+import org.signonce.runtime.storage.UnusableDataException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -210,9 +216,26 @@ final class RaftRegister {
                 restartServer();
                 environment.execute(this::scheduleSupervision);
             } catch (IOException | RuntimeException e) {
-                environment.halt("the shard map in %s could not be opened".formatted(directory.root()), e);
+                environment.halt(
+                        "the shard map in %s could not be opened".formatted(directory.root()), classifyOpenFailure(e));
             }
         });
+    }
+
+    /** Ratis reports damaged files with many types. Only an error of the operating system or the JVM can be temporary. */
+    private static Exception classifyOpenFailure(Exception failure) {
+        Throwable rootCause = failure;
+        while (rootCause.getCause() != null) {
+            rootCause = rootCause.getCause();
+        }
+        boolean isTemporary = rootCause.getClass() == IOException.class
+                || rootCause instanceof FileSystemException
+                || rootCause instanceof FileNotFoundException
+                || rootCause instanceof SyncFailedException
+                || rootCause instanceof Error;
+        return isTemporary
+                ? failure
+                : new UnusableDataException("empty the data directory and run 'signonce init'", failure);
     }
 
     private void scrubSnapshot() {
@@ -261,18 +284,18 @@ final class RaftRegister {
             directory.markFormatted();
             var receiver = new RaftReceiver(division, directory, settings.electionTimeout(), environment::halt);
             running = new Running(server, division, receiver);
-        } catch (IOException e) {
+        } catch (IOException | StorageException e) {
             server.close();
             throw e;
         }
     }
 
     /** Ratis skips a snapshot that it cannot read. The peer could then lead, but never apply an entry. */
-    private static void requireSnapshotBeforeLog(RaftServer.Division division) throws IOException {
+    private static void requireSnapshotBeforeLog(RaftServer.Division division) {
         long startIndex = division.getRaftLog().getStartIndex();
         SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
         if (startIndex > (snapshot == null ? 0 : snapshot.getIndex() + 1)) {
-            throw new IOException("no readable snapshot covers the log entries before index " + startIndex);
+            throw new CorruptDataException("no readable snapshot covers the log entries before index " + startIndex);
         }
     }
 

@@ -21,7 +21,6 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,17 +73,8 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
                 value -> learnMap(decodeMap(value)));
         lineage = new Lineage(environment, identity);
         synchronizer = new PeerSynchronizer(environment, register, lineage, settings.voterTimeout());
-        ShardMap firstMap = identity.genesisMap();
-        List<Endpoint> firstNodes = firstMap == null
-                ? List.of()
-                : firstMap.nodes().stream().map(NodeEntry::endpoint).toList();
-        boolean isOriginalLineage = identity.lineageId() == Lineage.ORIGINAL_ID;
-        // After a total loss, the announcement may name machines that no longer exist.
-        soleVoterCheck = !isOriginalLineage && firstNodes.size() > 1
-                ? new SoleVoterCheck(environment, node.endpoint(), GrowthWitnesses.NONE, firstNodes, false)
-                : new SoleVoterCheck(environment, node.endpoint(), witnesses, List.of(), isOriginalLineage);
-        growthReporter = new GrowthReporter(
-                environment, node.endpoint().organization(), firstNodes.size() > 1 ? GrowthWitnesses.NONE : witnesses);
+        soleVoterCheck = new SoleVoterCheck(environment, node.endpoint(), witnesses, lineage);
+        growthReporter = new GrowthReporter(environment, node.endpoint().organization(), witnesses);
     }
 
     /** Prepares a node of a new operator. Its first four nodes are the voters, and all get the same map. */
@@ -232,12 +222,13 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
      */
     private void probeLog() {
         if (stallDetector.countTick()) {
-            boolean hasGrown = register.listVoters().size() > 1;
+            boolean hasGrown = register.listVoters().size() > 1
+                    && identity.listGenesisVoters(self).size() <= 1;
             register.propose(Value.EMPTY, result -> {
                 stallDetector.finishProbe(result instanceof CallResult.Success);
                 // The entry follows the change of the voters in the log, so that is committed too.
                 if (hasGrown && result instanceof CallResult.Success) {
-                    growthReporter.sendDueReports();
+                    growthReporter.sendDueReports(lineage.getId());
                 }
             });
         } else if (stallDetector.isStalled()) {

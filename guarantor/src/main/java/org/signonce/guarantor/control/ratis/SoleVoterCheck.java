@@ -40,30 +40,20 @@ final class SoleVoterCheck {
     private final Environment environment;
     private final Endpoint self;
     private final GrowthWitnesses witnesses;
-    private final boolean isOriginalLineage;
+    private final Lineage lineage;
     private final Set<Endpoint> askedWitnesses = new HashSet<>();
     private final Set<Endpoint> answeredNodes = new HashSet<>();
-    private List<Endpoint> nodes;
+    private List<Endpoint> nodes = List.of();
     private long serial;
     private long maxVoterCount;
     private boolean isGrowthReported;
     private boolean hasPassed;
 
-    /**
-     * @param nodes are replaced by those of the newest announcement that {@code witnesses} know
-     * @param isOriginalLineage false after a total loss, when a reported growth may be that of the lost map
-     */
-    SoleVoterCheck(
-            Environment environment,
-            Endpoint self,
-            GrowthWitnesses witnesses,
-            List<Endpoint> nodes,
-            boolean isOriginalLineage) {
+    SoleVoterCheck(Environment environment, Endpoint self, GrowthWitnesses witnesses, Lineage lineage) {
         this.environment = environment;
         this.self = self;
         this.witnesses = witnesses;
-        this.nodes = nodes;
-        this.isOriginalLineage = isOriginalLineage;
+        this.lineage = lineage;
     }
 
     /** Returns why the node must not use its map, or null. */
@@ -76,7 +66,7 @@ final class SoleVoterCheck {
             return "this node is the only voter of the shard map, and waits for the ledger or a gateway group to confirm that its operator has no other nodes";
         }
         List<Endpoint> silentPeers = listSilentPeers();
-        if (maxVoterCount > 1 || (silentPeers.isEmpty() && isGrowthReported && isOriginalLineage)) {
+        if (maxVoterCount > 1 || (silentPeers.isEmpty() && isGrowthReported)) {
             return "this disk names one voter of the shard map, but the operator has more, so it is an old copy. Once 'signonce node list' shows a leader, stop this node, empty its data directory and run 'signonce init'";
         }
 
@@ -114,7 +104,7 @@ final class SoleVoterCheck {
 
     /** A gateway of an earlier release does not count, because it answers without having reached the ledger. */
     private void fetchGrowth(Endpoint source) {
-        var query = new GrowthReport(self.organization(), false);
+        var query = new GrowthReport(self.organization(), lineage.getId(), false);
         environment.getNetwork().call(source, AccessMethods.EXCHANGE_GROWTH, query, CALL_TIMEOUT, result -> {
             if (result instanceof CallResult.Success<Boolean>(Boolean hasGrown)) {
                 isGrowthReported |= hasGrown;
@@ -141,7 +131,9 @@ final class SoleVoterCheck {
 
     private void fetchAnnouncement(Endpoint source) {
         environment.getNetwork().call(source, AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO, CALL_TIMEOUT, result -> {
-            if (result instanceof CallResult.Success<List<OperatorAnnouncement>>(var fetched)) {
+            // After a total loss, the announcement may name machines that no longer exist.
+            if (result instanceof CallResult.Success<List<OperatorAnnouncement>>(var fetched)
+                    && lineage.getId() == Lineage.ORIGINAL_ID) {
                 for (OperatorAnnouncement next : fetched) {
                     if (next.getOrganization().equals(self.organization()) && next.serial() > serial) {
                         serial = next.serial();

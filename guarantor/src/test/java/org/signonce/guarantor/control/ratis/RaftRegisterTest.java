@@ -40,6 +40,7 @@ import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.storage.UnusableDataException;
 import org.signonce.runtime.tls.CertificateAuthority;
 
 /** One real Ratis follower, n0, to which the test sends the messages of the leaders n1 and n2. */
@@ -126,6 +127,25 @@ class RaftRegisterTest {
         startFollower();
 
         assertHalted("is missing");
+        assertHalted(UnusableDataException.class.getName());
+    }
+
+    @Test
+    void reportsADamagedLogAsUnusable() throws Exception {
+        startFollower();
+        // Each term starts a segment.
+        LogEntryProto first = createEntry(1, 0, encodeValue(1));
+        appendUntilAnswered(createAppend(1, null, -1, first));
+        appendUntilAnswered(createAppend(2, first, -1, createEntry(2, 1, encodeValue(2))));
+        stopFollower();
+        Path segment = dataDirectory.resolve("shard-map/" + GROUP_ID + "/current/log_0-0");
+        byte[] content = Files.readAllBytes(segment);
+        content[content.length - 1] ^= 1;
+        Files.write(segment, content);
+
+        startFollower();
+
+        assertHalted(UnusableDataException.class.getName());
     }
 
     @Test
