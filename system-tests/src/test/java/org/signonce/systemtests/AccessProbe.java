@@ -284,7 +284,7 @@ final class AccessProbe implements AutoCloseable {
         callMethod(AccessMethods.GET_ACCESS_POLICY, Empty.INSTANCE);
         callMethod(AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO);
         callMethod(AccessMethods.GET_ENDORSED_ANNOUNCEMENTS, Hash.ZERO);
-        callMethod(AccessMethods.EXCHANGE_GROWTH, new GrowthReport("operator-0", true));
+        callMethod(AccessMethods.EXCHANGE_GROWTH, new GrowthReport("operator-0", 0, true));
         callMethod(
                 AccessMethods.PUT_ANNOUNCEMENT,
                 OperatorAnnouncement.sign(

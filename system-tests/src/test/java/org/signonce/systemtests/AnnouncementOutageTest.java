@@ -46,7 +46,10 @@ class AnnouncementOutageTest {
         growOnceAGatewayConfirms();
         CLUSTER.runCommand("node", "add").requireSuccess();
         revokeName("early", ClusterExtension.TIMEOUT);
-        assertCommandsRefuseTheServer("early");
+        cluster.killNode(CLUSTER.getDeployment().getNode("operator-0-0"));
+        assertThat(countCallsOfListCommands("valid")).isPositive();
+        assertThat(countCallsOfListCommands("early")).isZero();
+        CLUSTER.runCommand("cluster", "restart", "operator-0-0").requireSuccess();
 
         cluster.killNodes(CLUSTER.getDeployment().listNodes(Role.LEDGER));
         assertThatThrownBy(() -> revokeName("late", Duration.ZERO))
@@ -79,12 +82,9 @@ class AnnouncementOutageTest {
     }
 
     /** A server with the certificate of {@code name} takes the address of the node that a command asks first. */
-    private void assertCommandsRefuseTheServer(String name) throws Exception {
+    private static int countCallsOfListCommands(String name) {
         NodeSpec first = CLUSTER.getDeployment().getNode("operator-0-0");
-        try (var admin = new OperatorAdmin(loadDeployment(), OPERATOR, ClusterExtension.TIMEOUT, _ -> {})) {
-            admin.waitForStatus("three voters", status -> status.voters().size() == 3);
-        }
-        cluster.killNode(first);
+
         var callCount = new AtomicInteger();
         try (ProductionEnvironment server = createEnvironment(name)) {
             server.runOnLoop(() -> server.getNetwork().register(AdminMethods.DESCRIBE, (_, _, responder) -> {
@@ -92,11 +92,10 @@ class AnnouncementOutageTest {
                 responder.fail(ErrorCode.UNAVAILABLE, "this node does not lead");
             }));
             server.listen(first.host(), first.toEndpoint().port());
-            CLUSTER.runCommand("shard", "list").requireSuccess();
-            CLUSTER.runCommand("node", "list").requireSuccess();
+            CLUSTER.runCommand("shard", "list", "--timeout=1");
+            CLUSTER.runCommand("node", "list", "--timeout=1");
         }
-        assertThat(callCount).hasValue(0);
-        CLUSTER.runCommand("cluster", "restart", first.name()).requireSuccess();
+        return callCount.get();
     }
 
     private static void revokeName(String name, Duration timeout) throws Exception {

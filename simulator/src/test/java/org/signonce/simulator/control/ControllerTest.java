@@ -14,8 +14,11 @@ import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.control.ControllerConfig;
 import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.Payment;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 import org.signonce.simulator.guarantor.PaymentFactory.OwnedLock;
@@ -49,6 +52,29 @@ class ControllerTest {
                                 assertThat(shard.getNodeIds()).hasSize(3).doesNotContain(nodeId));
             }
         }
+    }
+
+    /** The spare gets its pages only after 14 s, the duration of a copy of 30 million locks. */
+    @Test
+    void signsAgainWithinFiveSecondsIfTheCopyIsLong() {
+        startOperator(1, 16, ControllerConfig.DEFAULTS);
+        List<String> memberIds = listShards().getFirst().getNodeIds();
+        List<Endpoint> members = memberIds.stream()
+                .map(nodeId -> operator.getMachine(nodeId).getEndpoint())
+                .toList();
+        Cancellable loss = simulation
+                .getNetwork()
+                .dropMessages(message -> message.isRequest()
+                        && message.request().method().name().startsWith("guarantor.read_page")
+                        && !members.contains(message.source()));
+        simulation.schedule(Duration.ofSeconds(14), loss::cancel);
+
+        operator.getMachine(memberIds.getFirst()).kill();
+
+        Duration pause = measureTimeUntilVoted();
+        ExpectedFailure.expectFailure(
+                "a failover waits for the spare's full copy",
+                () -> assertThat(pause).isLessThan(FAILOVER_LIMIT));
     }
 
     @Test

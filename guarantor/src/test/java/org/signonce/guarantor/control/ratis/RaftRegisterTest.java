@@ -34,9 +34,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
+import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.disk.StorageScrubber;
+import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
@@ -190,6 +192,31 @@ class RaftRegisterTest {
         stopFollower();
         startFollower();
         waitUntil(() -> appliedVersion.get() == version);
+    }
+
+    /** The repair of the snapshot shows that a scrub has run. */
+    @Test
+    void findsADamagedLogWhileItRuns() throws Exception {
+        startFollower();
+        appendUntilPurged();
+        stopFollower();
+        appliedVersion.set(0);
+        startFollower();
+        waitUntil(() -> appliedVersion.get() > 0 && !register.listVoters().isEmpty());
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+            for (Path file : paths.filter(path -> path.getFileName().toString().matches("log_.*|snapshot\\.[0-9_]+"))
+                    .sorted()
+                    .toList()) {
+                Files.writeString(file, "damaged", StandardOpenOption.WRITE);
+            }
+        }
+
+        Counter damageCounter = StorageScrubber.getDamageCounter(environment.getMetrics());
+        waitUntil(() -> damageCounter.getValue() > 0);
+
+        ExpectedFailure.expectFailure(
+                "the shard map's log is checked only at the start",
+                () -> assertThat(damageCounter.getValue()).isGreaterThan(1));
     }
 
     private void appendUntilPurged() throws Exception {
