@@ -11,6 +11,7 @@
 | A missing snapshot of the shard map was not repaired | The failed read was dropped | It counts as damage | `RaftRegisterTest.repairsADamagedSnapshotBeforeTheNextStart` |
 | A node adopted a `tls.pem` whose key did not match | Only the certificate was checked | Parsing an identity signs and verifies once | `TrustChangeTest.shouldRefuseAnIdentityWithTheKeyOfAnother` |
 
+Deriving the history again by itself was rejected: it stops the partition for a replay from genesis, which a backup of one file avoids.
 Checking the whole history at every start beside an incomplete mirror was rejected: it would stall the ledger for hours.
 
 **Cost.** After a damaged last record, one session starts without comparing the two logs.

@@ -9,8 +9,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.Certificate;
+import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.SignedSpend;
@@ -23,6 +25,7 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.Endpoint;
 
 /** What locks and bonds pay of certificates that overlap settled coins. Member 2 of the committee equivocates. */
 class ClaimTest {
@@ -37,6 +40,30 @@ class ClaimTest {
     void auditBatches() {
         ledger.awaitConfirmed(ledger.getSealedHeight() + SimulatedLedger.CLAIM_WINDOW_BATCHES + 4);
         new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    @Test
+    void claimOfAnAcquirerThatHasJustJoinedRanksFirst() {
+        ledger.apply(
+                new Operation.RegisterAcquirer(ledger.keys.createKey().getPublicKey(), secondMerchant.getPublicKey()),
+                ledger.keys.issuerKey);
+        ledger.apply(new Operation.RegisterReversalKey(secondMerchant.getPublicKey()), firstMerchant);
+        LedgerClient joined = new LedgerClient(
+                        ledger.simulation
+                                .addMachine(Endpoint.parse("joined@joined-gateway:1"))
+                                .boot(),
+                        ledger.directory)
+                .setReaderKey(() -> secondMerchant);
+        settle(lock, 0, 100_000);
+        Certificate payment = certify(ledger.createSpend(lock, 0, 300, firstMerchant));
+
+        List<Decision> decisions = ledger.call(callback -> joined.submitCertificates(List.of(payment), callback));
+
+        assertThat(decisions.getFirst().outcome()).isEqualTo(Outcome.CLAIMED);
+        SpendDetails details = ledger.getSpendDetails(payment.spend());
+        ExpectedFailure.expectFailure(
+                "a new acquirer's claims rank second until the ledger restarts with its network file",
+                () -> assertThat(details.isPriorityClaim()).isTrue());
     }
 
     @Test
