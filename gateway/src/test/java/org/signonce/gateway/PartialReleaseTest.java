@@ -77,6 +77,25 @@ class PartialReleaseTest {
     }
 
     @Test
+    void releaseThatNeedsARestartingOperatorIsRepeated() {
+        Payment payment = payer.signPayment();
+        fixture.guarantors
+                .subList(0, 2)
+                .forEach(guarantor ->
+                        guarantor.tryRecord(payer.signConflict(payment).spend()));
+        fixture.setBehavior(ScriptedGuarantor.Behavior.FALSE_REFUSALS, 2);
+        fixture.setBehavior(ScriptedGuarantor.Behavior.UNAVAILABLE, 4);
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+        fixture.runBatches(10);
+        assertThat(fixture.getBalance(payer.key)).isZero();
+
+        fixture.setBehavior(ScriptedGuarantor.Behavior.HONEST, 4);
+        fixture.runBatches(6);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+
+    @Test
     void manyContestedCoinsOfOneOwnerReturnAfterALongOutageOfOperators() {
         reverseContestedTapsWithLittleSpace(12);
 

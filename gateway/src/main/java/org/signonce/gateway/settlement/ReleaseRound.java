@@ -2,6 +2,7 @@ package org.signonce.gateway.settlement;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +20,14 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.ReleaseOutcome;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
@@ -67,6 +70,7 @@ final class ReleaseRound {
         int submittedCount;
         boolean isSubmitting;
         boolean isHeld;
+        boolean hasRetryableFailure;
         boolean isFinished;
 
         Task(Item item, Committee committee) {
@@ -86,9 +90,34 @@ final class ReleaseRound {
                     .toList();
         }
 
+        /** A reversal ends at {@code HELD}, although a missing statement may release its coins. A wallet repeats its order anyway. */
+        boolean awaitsOperator() {
+            ReleaseRequest whole =
+                    item.request instanceof ReleaseRequest.RangeSuffix suffix ? suffix.whole() : item.request;
+            return hasRetryableFailure
+                    && whole instanceof ReleaseRequest.ReversedPayment reversed
+                    && !IntStream.range(0, item.request.listRanges().size())
+                            .allMatch(index -> isHeldByAnotherSpend(
+                                    index, reversed.payment().id()));
+        }
+
+        /** Returns whether more than n - k statements name one other spend for the whole range, so that it cannot get k denials. */
+        private boolean isHeldByAnotherSpend(int rangeIndex, Hash reversedId) {
+            Input range = item.request.listRanges().get(rangeIndex);
+            List<Hash> spendIds = answers.stream()
+                    .flatMap(answer -> answer.statements().get(rangeIndex).entries().stream())
+                    .filter(entry -> entry.start() <= range.offset() && entry.end() >= range.end())
+                    .map(Statement.Entry::spendId)
+                    .filter(spendId -> !spendId.equals(reversedId) && !spendId.equals(Statement.RELEASED))
+                    .toList();
+            return spendIds.stream()
+                    .anyMatch(spendId ->
+                            Collections.frequency(spendIds, spendId) > committee.size() - committee.threshold());
+        }
+
         void finish(ReleaseOutcome outcome) {
             isFinished = true;
-            boolean mayHaveSuffixes = outcome == ReleaseOutcome.HELD || outcome == ReleaseOutcome.LOCK_CLOSED;
+            boolean mayHaveSuffixes = isHeld || outcome == ReleaseOutcome.LOCK_CLOSED;
             item.callback.accept(outcome, mayHaveSuffixes ? listSuffixes() : List.of());
         }
 
@@ -203,6 +232,7 @@ final class ReleaseRound {
                 case StatementAnswer.Refused(RefusalCode code) when code.isRetryable() && canRetry -> retried.add(task);
                 case StatementAnswer.Refused(RefusalCode code) -> {
                     task.failedCount++;
+                    task.hasRetryableFailure |= code.isRetryable();
                     task.finalRefusalCount += code == RefusalCode.CONFLICT || code == RefusalCode.LOCK_EXPIRED ? 1 : 0;
                 }
             }
@@ -236,7 +266,7 @@ final class ReleaseRound {
             } else if (task.finalRefusalCount > committee.size() - committee.threshold()) {
                 task.finish(ReleaseOutcome.LOCK_CLOSED);
             } else if (task.answers.size() + task.failedCount == committee.size()) {
-                task.finish(task.isHeld ? ReleaseOutcome.HELD : ReleaseOutcome.UNAVAILABLE);
+                task.finish(task.isHeld && !task.awaitsOperator() ? ReleaseOutcome.HELD : ReleaseOutcome.UNAVAILABLE);
             }
         }
         dueTasksByPartition.values().forEach(this::submitReleases);
