@@ -13,6 +13,6 @@ That ID is also the `Lineage`, which the leader gives to each node before it use
 - Another group ID: a node that joins later with a plain `init` cannot know it.
 - A fixed other disk ID for recoveries: it fails at the second recovery.
 
-**Cost.** A recovery needs the first listed node, and the ledger or a gateway group. `shard-map-peer` has format version 2. An operator that recovered under an earlier release has no lineage, and must delete its older backups.
+**Cost.** A recovery needs the first listed node, one other, and the ledger or a gateway group. `shard-map-peer` has format version 2. An operator that recovered under an earlier release has no lineage, and must delete its older backups.
 
 **Test.** `ShardMapConsensusTest.nodeOnADiskFromBeforeATotalLossHaltsAndLeavesTheNewMap`.

@@ -13,7 +13,7 @@ A node that starts as the only voter leads nothing until `SoleVoterCheck` passes
 
 No command announced a growth before 0.4.0. So the leader of an operator that began with one node also reports, every 30 s, to the ledger nodes and gateways that it has several voters, and they store that.
 
-A recovery from a total loss also starts with one voter. It relies on that report alone, which names the map's lineage.
+A recovery from a total loss also starts with one voter. The report names the map's lineage for that reason. If the recovered map has several nodes, the first waits for any other one instead of all announced ones; its shards are closed while it is alone.
 
 Gateways count only while no ledger node answers, and only if they run 0.4.0. Adding the second node waits until one gateway of every group has the announcement, so no whole group can be without it.
 
@@ -24,6 +24,7 @@ Gateways count only while no ledger node answers, and only if they run 0.4.0. Ad
 - Accepting the stored copies of a gateway group: a tester (a model) got a second vote through a group that was down during the growth.
 - Letting a node publish the missing announcement would let a stolen node change its operator's addresses. It was not built.
 - After a total loss, asking every node of the first map: a tester (a model) found that one removed or dead machine blocked the recovery.
+- After a total loss, relying on the report alone: nothing waits for it, and a tester (a model) got a second vote from a node that had recovered alone and grown later.
 - Revoking the first node's certificate at the growth does not stop its votes, which the voting key signs.
 
 ## Cost

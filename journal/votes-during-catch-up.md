@@ -9,4 +9,6 @@ A failed poll, or two failed reads of an export, lift it, so a ledger outage sto
 
 **Cost.** Where 2k-n is below 3, an operator is out of service for its whole catch-up. If the ledger settles faster than more than n-k operators can follow for 5 s, payments pause until they have caught up. Other committees are unaffected.
 
+**Limit.** A shard cannot tell a partition from a ledger outage, so it votes with what it knows until its first poll after the partition. A tester (a model) got such votes for 1 s.
+
 **Tests.** `SpendFollowerTest`: the three tests of a long catch-up, and `refusesSettledCoinsOnceTheLedgerIsReachableAgain`.

@@ -96,6 +96,18 @@ class ShardMapConsensusTest {
         }
     }
 
+    @Test
+    void nodeThatRecoveredAloneWaitsForTheAnnouncedNodesWithoutAGrowthReport() throws Exception {
+        try (var group = new ShardMapGroup(directory, 4, 1)) {
+            group.initializeAfterTotalLoss(group.getNodes().subList(0, 1), 0);
+
+            group.startNodes(0);
+
+            waitForLeadershipOrReason(group.getPeer(0), "waits for the announced nodes");
+            assertThat(group.findLeader()).isEmpty();
+        }
+    }
+
     /** Returns the map in the backup. All nodes are stopped. */
     private static ShardMap backUpFirstNodeAndGrow(ShardMapGroup group) throws Exception {
         group.startNodes(0, 1, 2, 3);

@@ -229,7 +229,11 @@ final class ShardMapGroup implements AutoCloseable {
     }
 
     void initializeAfterTotalLoss(int... indexes) throws IOException {
-        ShardMap map = ShardMap.createGenesis(nodes, List.of(0), 2).withAllShardsLost(System.currentTimeMillis());
+        initializeAfterTotalLoss(nodes, indexes);
+    }
+
+    void initializeAfterTotalLoss(List<NodeEntry> firstNodes, int... indexes) throws IOException {
+        ShardMap map = ShardMap.createGenesis(firstNodes, List.of(0), 2).withAllShardsLost(System.currentTimeMillis());
         for (int index : indexes) {
             Directories.deleteRecursively(getDataDirectory(index));
             try (ProductionEnvironment environment = createBuilder(index).build()) {

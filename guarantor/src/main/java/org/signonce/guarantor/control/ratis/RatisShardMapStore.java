@@ -21,6 +21,7 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,12 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
                 value -> learnMap(decodeMap(value)));
         lineage = new Lineage(environment, identity);
         synchronizer = new PeerSynchronizer(environment, register, lineage, settings.voterTimeout());
-        soleVoterCheck = new SoleVoterCheck(environment, node.endpoint(), witnesses, lineage);
+        List<Endpoint> firstPeers = Stream.ofNullable(identity.genesisMap())
+                .flatMap(map -> map.nodes().stream())
+                .filter(entry -> !entry.nodeId().equals(node.nodeId()))
+                .map(NodeEntry::endpoint)
+                .toList();
+        soleVoterCheck = new SoleVoterCheck(environment, node.endpoint(), witnesses, lineage, firstPeers);
         growthReporter = new GrowthReporter(environment, node.endpoint().organization(), witnesses);
     }
 

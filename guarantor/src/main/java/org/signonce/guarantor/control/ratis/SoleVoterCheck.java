@@ -41,6 +41,7 @@ final class SoleVoterCheck {
     private final Endpoint self;
     private final GrowthWitnesses witnesses;
     private final Lineage lineage;
+    private final List<Endpoint> firstPeers;
     private final Set<Endpoint> askedWitnesses = new HashSet<>();
     private final Set<Endpoint> answeredNodes = new HashSet<>();
     private List<Endpoint> nodes = List.of();
@@ -49,11 +50,21 @@ final class SoleVoterCheck {
     private boolean isGrowthReported;
     private boolean hasPassed;
 
-    SoleVoterCheck(Environment environment, Endpoint self, GrowthWitnesses witnesses, Lineage lineage) {
+    /**
+     * @param firstPeers the other nodes of a map that a recovery from a total loss has created. Some of them, and of the announced
+     *     ones, may no longer exist. One answer suffices, because all shards stay closed until after the voters are added
+     */
+    SoleVoterCheck(
+            Environment environment,
+            Endpoint self,
+            GrowthWitnesses witnesses,
+            Lineage lineage,
+            List<Endpoint> firstPeers) {
         this.environment = environment;
         this.self = self;
         this.witnesses = witnesses;
         this.lineage = lineage;
+        this.firstPeers = firstPeers;
     }
 
     /** Returns why the node must not use its map, or null. */
@@ -70,6 +81,9 @@ final class SoleVoterCheck {
             return "this disk names one voter of the shard map, but the operator has more, so it is an old copy. Once 'signonce node list' shows a leader, stop this node, empty its data directory and run 'signonce init'";
         }
 
+        if (!firstPeers.isEmpty() && firstPeers.stream().noneMatch(answeredNodes::contains)) {
+            return "this node is the first of a recovered shard map, and waits for one of %s".formatted(firstPeers);
+        }
         hasPassed = silentPeers.isEmpty();
         return hasPassed
                 ? null
@@ -84,6 +98,7 @@ final class SoleVoterCheck {
             pollWitnesses(witnesses.listGateways());
         }
         listSilentPeers().forEach(this::fetchVoterCount);
+        firstPeers.forEach(this::fetchVoterCount);
     }
 
     private boolean haveWitnessesAnswered() {
@@ -131,9 +146,7 @@ final class SoleVoterCheck {
 
     private void fetchAnnouncement(Endpoint source) {
         environment.getNetwork().call(source, AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO, CALL_TIMEOUT, result -> {
-            // After a total loss, the announcement may name machines that no longer exist.
-            if (result instanceof CallResult.Success<List<OperatorAnnouncement>>(var fetched)
-                    && lineage.getId() == Lineage.ORIGINAL_ID) {
+            if (result instanceof CallResult.Success<List<OperatorAnnouncement>>(var fetched) && firstPeers.isEmpty()) {
                 for (OperatorAnnouncement next : fetched) {
                     if (next.getOrganization().equals(self.organization()) && next.serial() > serial) {
                         serial = next.serial();
