@@ -10,14 +10,11 @@
 | A revoked key kept its evidence streams, which used up the merchant's limit | The key was checked once | It is checked every second |
 
 A token depends on the number of its holder's revocations. With an outdated list the command would therefore revoke an old key again and leave the current one, so it first merges
-the gateways' lists. It does so with `--token-secret` too; only `--offline` skips that. A gateway with a new disk
-authenticates nobody until a peer has answered, because its file may be outdated.
+the gateways' lists. It does so with `--token-secret` too; only `--offline` skips that. A starting gateway
+authenticates nobody until a peer has answered, because its file and its disk may be outdated. Payments and reversals need a peer anyway; now the back office needs one after a start too.
 
 **Failed attempt.** While no gateway answered, the command wrote the revocation and exited with 3. Its repetition could not tell that revocation from an older one, and so revoked the
 replacement too. Now such a run changes nothing.
-
-**Limit.** A gateway whose disk and file are both outdated accepts a revoked key until it reaches a peer. It cannot detect that state, and waiting at every start would keep
-the only running gateway from taking reversals.
 
 **Cost.** Method 19, one call to each peer every 2 s, and `revocations.json` in a gateway's data directory. While no gateway answers, the command may need `--offline`.
 

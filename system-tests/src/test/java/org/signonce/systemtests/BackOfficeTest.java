@@ -21,12 +21,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
+import org.signonce.cluster.StoredRevocations;
 import org.signonce.cluster.TokenFiles;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
@@ -209,8 +212,9 @@ class BackOfficeTest {
                         && CLUSTER.getLedger().getAccount(second).balance() == 30);
     }
 
-    @Test
-    void revocationEndsStreamsAndSurvivesAnOutdatedList() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void revocationEndsStreamsAndSurvivesAnOutdatedList(boolean isDiskNew) throws Exception {
         PublicKey account = merchant.key.getPublicKey();
         HttpApiClient api = CLUSTER.closeAfterTest(new HttpApiClient(CLUSTER.getDeployment()));
         var tokens = new TokenAuthority(CLUSTER.getDeployment().readTokenSecret());
@@ -231,8 +235,12 @@ class BackOfficeTest {
         gateways.forEach(node ->
                 TokenFiles.ofDirectory(deployment.getNodeDirectory(node)).writeRevocations(List.of()));
         CLUSTER.getCluster().stopNodes(gateways);
-        Files.deleteIfExists(TokenFiles.ofDirectory(deployment.getDataDirectory(gateways.get(1)))
-                .getRevocationFile());
+        if (isDiskNew) {
+            Files.deleteIfExists(TokenFiles.ofDirectory(deployment.getDataDirectory(gateways.get(1)))
+                    .getRevocationFile());
+        } else {
+            new StoredRevocations(deployment.getDataDirectory(gateways.get(1))).writeList(List.of());
+        }
         CLUSTER.getCluster().startNode(gateways.get(1));
         var isolatedStatus = new AtomicInteger();
         waitUntil("the gateway answers", () -> {

@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A gateway's revoked API keys: all that it has ever read in its file or learned from another gateway of its acquirer. The data
- * directory keeps them, so an outdated file makes no key valid again. A gateway without a stored list
- * authenticates nobody until a peer has answered.
+ * directory keeps them, so an outdated file makes no key valid again. That directory may be new or old too,
+ * so a starting gateway authenticates nobody until a peer has answered.
  */
 public final class KeyRevocationService {
     private static final Logger LOG = LoggerFactory.getLogger(KeyRevocationService.class);
@@ -95,7 +95,7 @@ public final class KeyRevocationService {
         List<CredentialScope> configured = files.readRevocations();
         Optional<List<CredentialScope>> stored = store.findList();
         storedCount = stored.map(List::size).orElse(-1);
-        authority.setAwaitingRevocations(stored.isEmpty() && !peers.isEmpty());
+        authority.setAwaitingRevocations(!peers.isEmpty());
         adoptRevocations(TokenFiles.mergeRevocations(stored.orElse(List.of()), configured));
         FileReloader.watchFile(environment, fileQueue, files::readRevocations, this::adoptRevocations);
         environment
@@ -137,7 +137,7 @@ public final class KeyRevocationService {
     private void pollPeer(Endpoint peer) {
         fetchRevocations(environment, peer, digest, result -> {
             if (result instanceof CallResult.Success<List<CredentialScope>>(List<CredentialScope> list)
-                    && (!list.isEmpty() || storedCount < 0)) {
+                    && (!list.isEmpty() || storedCount < 0 || authority.isAwaitingRevocations())) {
                 authority.setAwaitingRevocations(false);
                 adoptRevocations(list);
             }
