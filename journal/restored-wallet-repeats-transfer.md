@@ -19,6 +19,6 @@ A transfer that is certified but not on the ledger when the call is repeated is 
 a wallet pays offline. A terminal takes one payment for each invoice, and gateways refuse a second spend of its payment ID.
 
 **Cost.** A new method, and one index entry for each sender and block. Such a wallet's first transfer needs the ledger and its index, and its first refresh waits up to 2 s for them.
-A ledger of an earlier release lists nothing. TypeScript signs once more for each transfer.
+A ledger of an earlier release lists nothing, so the wallet asks again; a tester (a model) found that the first version took that for an empty list. TypeScript signs once more for each transfer.
 
 **Tests.** `WalletRetryTest.restoredWalletRecognizesARequestId`, `wallet-retry.test.ts`.

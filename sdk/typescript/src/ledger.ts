@@ -486,7 +486,7 @@ export class Ledger {
     return provenLocks;
   }
 
-  /** Returns a page of one partition's paid transfers from `owner` to other keys, oldest first. A ledger that is not upgraded lists none. */
+  /** Returns a page of one partition's paid transfers from `owner` to other keys, oldest first, or null if it is not upgraded. */
   readTransfers(partition: Endpoint, owner: Hex, start: Position) {
     const deadline = new Deadline(this.#timeoutMillis);
     return retryUntil("the reading of earlier transfers", deadline, () =>
@@ -498,8 +498,7 @@ export class Ledger {
           Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS),
         )
         .catch((error) => {
-          if (error instanceof CallError && error.code === "UNKNOWN_METHOD")
-            return { spends: [], next: start, hasMore: false };
+          if (error instanceof CallError && error.code === "UNKNOWN_METHOD") return null;
           throw error;
         }),
     );

@@ -72,13 +72,14 @@ export class EarlierTransfers {
   async #readPartitions(): Promise<void> {
     const { context } = this;
     const { network, owner, state } = context;
-    const isLastRead = state.restoredLocks.entries.size === 0 && context.getBalance().unsettled === 0n;
+    let isLastRead = state.restoredLocks.entries.size === 0 && context.getBalance().unsettled === 0n;
     const partitions = context.knownCommittees.map(({ id }) => network.getOwnerPartition({ committeeId: id, owner }));
-    for (const partition of new Set(partitions)) await this.#readPages(partition);
+    for (const partition of new Set(partitions)) isLastRead = (await this.#readPages(partition)) && isLastRead;
     if (isLastRead) await state.write([state.pendingScans.set(SCAN_KEY, false)]);
   }
 
-  async #readPages(partition: Endpoint): Promise<void> {
+  /** Returns false if the partition is not upgraded, and so lists no transfers yet. */
+  async #readPages(partition: Endpoint): Promise<boolean> {
     const { ledger, owner, state } = this.context;
     for (let hasMore = true; hasMore;) {
       const page = await ledger.readTransfers(
@@ -86,6 +87,7 @@ export class EarlierTransfers {
         owner,
         this.#nextPositionByPartition.get(partition) ?? FIRST_POSITION,
       );
+      if (page === null) return false;
       await state.write(
         page.spends.map((spend) => ({
           key: TRANSFER_PREFIX + spend.paymentId.nonce,
@@ -95,5 +97,6 @@ export class EarlierTransfers {
       this.#nextPositionByPartition.set(partition, page.next);
       hasMore = page.hasMore;
     }
+    return true;
   }
 }

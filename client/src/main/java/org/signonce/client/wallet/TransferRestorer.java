@@ -57,15 +57,16 @@ final class TransferRestorer {
                         .distinct()
                         .map(this::readPages)
                         .toList())
-                .thenCompose(_ -> context.store().history.commitRecords())
-                .thenRun(() -> {
-                    state.lacksEarlierTransfers &= !isLastRead;
+                .thenCompose(
+                        results -> context.store().history.commitRecords().thenApply(_ -> !results.contains(false)))
+                .thenAccept(isListed -> {
+                    state.lacksEarlierTransfers &= !(isLastRead && isListed);
                     context.store().saveCheckpoint();
                 });
     }
 
-    /** A ledger that is not upgraded lists no transfers. */
-    private CompletableFuture<Void> readPages(int partition) {
+    /** Returns false if the partition is not upgraded, and so lists no transfers yet. */
+    private CompletableFuture<Boolean> readPages(int partition) {
         var query = new TransferQuery(
                 state.owner,
                 nextPositionByPartition.getOrDefault(partition, PaymentEvent.Position.createStartOfBatch(1)));
@@ -74,7 +75,7 @@ final class TransferRestorer {
                 .thenCompose(result -> {
                     if (result instanceof CallResult.Failure<TransferPage> failure
                             && failure.code() == ErrorCode.UNKNOWN_METHOD) {
-                        return CompletableFuture.completedFuture(null);
+                        return CompletableFuture.completedFuture(false);
                     }
                     TransferPage page = result.getOrThrow();
                     page.spends().stream()
@@ -82,7 +83,7 @@ final class TransferRestorer {
                             .map(HistoryRecord::ofRestoredTransfer)
                             .forEach(context.store().history::appendRecord);
                     nextPositionByPartition.put(partition, page.next());
-                    return page.hasMore() ? readPages(partition) : CompletableFuture.completedFuture(null);
+                    return page.hasMore() ? readPages(partition) : CompletableFuture.completedFuture(true);
                 });
     }
 }

@@ -344,6 +344,21 @@ class WalletRetryTest {
         }
     }
 
+    @Test
+    void restoredWalletDoesNotKnowTheLengthOfAPayoutList() {
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Payout payout = new Payout(shop.credential.merchant(), 10);
+        shop.await(lost.wallet.sendAll(List.of(payout), "wages"));
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
+
+        Throwable refusal = shop.await(
+                restored.wallet.sendAll(List.of(payout, payout), "wages").handle((_, failure) -> failure));
+
+        ExpectedFailure.expectFailure(
+                "a restored wallet pays what is appended to a payout list",
+                () -> assertThat(refusal).isNotNull());
+    }
+
     private void assertReuseIsRefused(CompletableFuture<?> call) {
         assertThatThrownBy(() -> shop.await(call)).extracting("code").isEqualTo(WalletException.Code.PAYMENT_ID_REUSED);
     }
