@@ -76,6 +76,9 @@ final class OutboxStore {
     /** The position after the newest {@link OutboxLogEntry.Addition}. */
     private long recordEndPosition;
 
+    /** The position after the newest record that a compaction has moved. No copy may end before it. */
+    private long movedEndPosition;
+
     /** {@code indexListener} receives each entry that enters the index, except through {@link #appendOwn}. */
     OutboxStore(
             Environment environment,
@@ -233,6 +236,7 @@ final class OutboxStore {
             var record = new OutboxRecord(
                     entry.id.incarnation(), entry.id.sequence(), entry.getRoute(), entry.timeBoundMillis, payload);
             entry.position = appendRecord(record, entry.origin).position;
+            movedEndPosition = recordEndPosition;
             entriesByPosition.put(entry.position, entry);
         }
     }
@@ -241,6 +245,10 @@ final class OutboxStore {
     void readUnfinishedRecords(long minPosition, Consumer<Page> callback) {
         long endPosition = Math.min(recordEndPosition, log.getDurablePosition());
         long startPosition = findUnfinishedPosition(minPosition);
+        if (startPosition >= endPosition && movedEndPosition > log.getDurablePosition()) {
+            log.awaitDurable(() -> readUnfinishedRecords(minPosition, callback));
+            return;
+        }
         if (startPosition >= endPosition) {
             callback.accept(new Page(List.of(), endPosition, true));
             return;
@@ -255,7 +263,7 @@ final class OutboxStore {
                 }
             }
             long nextPosition = scanned.isEmpty() ? 0 : scanned.getLast().getNextPosition();
-            callback.accept(new Page(records, nextPosition, nextPosition >= endPosition));
+            callback.accept(new Page(records, nextPosition, nextPosition >= Math.max(endPosition, movedEndPosition)));
         });
     }
 
