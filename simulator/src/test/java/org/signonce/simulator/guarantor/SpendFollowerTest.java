@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.store.SpendRecord;
+import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
@@ -232,6 +233,20 @@ class SpendFollowerTest extends OperatorFixture {
 
         finishCatchUp();
         assertVoted(payment);
+    }
+
+    @Test
+    void refusesSettledCoinsBeforeItsFirstPollAfterAPartition() {
+        Cancellable loss = dropFeedMessages();
+        operator.settlePayment(payment);
+        simulation.runFor(Duration.ofSeconds(10));
+        loss.cancel();
+
+        VoteOutcome outcome = requestVotes(List.of(conflictingPayment)).getFirst();
+
+        ExpectedFailure.expectFailure(
+                "a shard votes for settled coins for some seconds after a partition from the ledger",
+                () -> assertThat(outcome).isInstanceOf(VoteOutcome.Refused.class));
     }
 
     private Cancellable dropFeedMessages() {
