@@ -15,7 +15,7 @@ The [guarantees](../docs/guarantees.md#money-that-waits) allow that: more than n
 | Keep a record that names the spend in statements and never votes | Safe, but it is a new state in the replicated format, which older nodes of the shard cannot hold during an upgrade |
 
 **Tests.** `LockStateTest.unionOfASpendAndAReleaseStillDeniesOtherSpends` is expected to fail. `RecordMonitor` now counts, for each coin, the operators that cannot
-deny its spends. It accepts an interval only in a run with faults, and only if two of the operator's nodes were asked about the lock.
+deny its spends. It accepts an interval only in a run with faults, and only if two of the operator's nodes were asked for different records there. The first version asked only for the same lock, which a tester showed to be weaker than its predecessor.
 
 **A second source.** The stricter monitor failed 5 of 700 seeds, all with 2k-n below 3. There the spend feed merges a settled spend with a record that it partly overlaps, and
 the record's other coins join the interval. The guarantees allow that too, and the monitor accepts exactly that case. Marking the record, as a release does, would keep its statement, but

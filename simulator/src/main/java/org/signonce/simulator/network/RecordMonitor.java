@@ -24,12 +24,14 @@ final class RecordMonitor {
 
     private record LockKey(PublicKey operator, Hash lockId) {}
 
+    private record Request(String host, Input range, Hash recordId) {}
+
     private final Testbed testbed;
 
     /** The newest observation is last. */
     private final Map<LockKey, SequencedMap<Input, Hash>> recordIds = new HashMap<>();
 
-    private final Map<LockKey, Set<String>> requestedHosts = new HashMap<>();
+    private final Map<LockKey, Set<Request>> requests = new HashMap<>();
 
     private final Map<LockKey, Set<Spend>> requestedSpends = new HashMap<>();
     private final List<Spend> decidedSpends = new ArrayList<>();
@@ -38,15 +40,14 @@ final class RecordMonitor {
         this.testbed = testbed;
     }
 
-    /** Notes that the node on {@code host} was asked to record {@code ranges}. */
-    void addRequest(PublicKey operator, String host, List<Input> ranges) {
-        ranges.forEach(range -> requestedHosts
-                .computeIfAbsent(new LockKey(operator, range.lockId()), _ -> new HashSet<>())
-                .add(host));
+    /** Notes that the node on {@code host} was asked to record {@code ranges} under {@code recordId}. */
+    void addRequest(PublicKey operator, String host, List<Input> ranges, Hash recordId) {
+        ranges.forEach(range -> requests.computeIfAbsent(new LockKey(operator, range.lockId()), _ -> new HashSet<>())
+                .add(new Request(host, range, recordId)));
     }
 
     void addVoteRequest(PublicKey operator, String host, Spend spend) {
-        addRequest(operator, host, spend.inputs());
+        addRequest(operator, host, spend.inputs(), spend.id());
         spend.inputs()
                 .forEach(input -> requestedSpends
                         .computeIfAbsent(new LockKey(operator, input.lockId()), _ -> new HashSet<>())
@@ -84,7 +85,7 @@ final class RecordMonitor {
             LockKey key = new LockKey(operator, lockId);
             Hash recordId = findRecordId(key, coin);
             if (INTERVAL.equals(recordId)) {
-                silentCount += mayHaveMergedReplicas(key) || mayHaveMergedSettledSpend(key, coin) ? 1 : 0;
+                silentCount += mayHaveMergedReplicas(key, coin) || mayHaveMergedSettledSpend(key, coin) ? 1 : 0;
             } else if (recordId != null && !recordId.equals(Statement.RELEASED) && blocksRelease.test(recordId)) {
                 holderCounts.merge(recordId, 1, Integer::sum);
             }
@@ -94,9 +95,15 @@ final class RecordMonitor {
     }
 
     /** No run reaches the bounds on records, so only a union of different records may put unspent coins in an interval. */
-    private boolean mayHaveMergedReplicas(LockKey key) {
+    private boolean mayHaveMergedReplicas(LockKey key, long coin) {
+        Set<Request> lockRequests = requests.getOrDefault(key, Set.of());
         return !testbed.scenario.faults().isEmpty()
-                && requestedHosts.getOrDefault(key, Set.of()).size() > 1;
+                && lockRequests.stream()
+                        .filter(request -> request.range.overlaps(new Input(key.lockId, coin, 1)))
+                        .anyMatch(request -> lockRequests.stream()
+                                .anyMatch(other -> other.range.overlaps(request.range)
+                                        && !other.host.equals(request.host)
+                                        && !other.recordId.equals(request.recordId)));
     }
 
     /** An operator that follows the ledger merges each settled spend with the records that it overlaps. */

@@ -15,6 +15,7 @@ import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
@@ -100,7 +101,8 @@ final class VoteMonitor {
         if (message.isRequest() && !message.source().host().equals(RequestFuzzer.HOST)) {
             Endpoint node = message.destination();
             message.decodeRequest(GuarantorMethods.REQUEST_STATEMENTS)
-                    .forEach(request -> records.addRequest(getOperator(node), node.host(), request.listRanges()));
+                    .forEach(request -> records.addRequest(
+                            getOperator(node), node.host(), request.listRanges(), Statement.RELEASED));
         }
         for (StatementAnswer answer :
                 message.findResponse(GuarantorMethods.REQUEST_STATEMENTS).orElse(List.of())) {
