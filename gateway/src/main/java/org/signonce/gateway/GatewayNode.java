@@ -178,8 +178,8 @@ public final class GatewayNode implements Node {
                         merchants,
                         releases,
                         acquirerGroups.stream()
-                                .flatMap(group -> group.members().stream())
-                                .filter(gateway -> !members.contains(gateway))
+                                .map(NetworkDirectory.GatewayGroup::members)
+                                .filter(gateways -> !gateways.equals(members))
                                 .toList()));
         SettlementService settlements = new SettlementService(
                 environment, networkId, authorizer, secrets.reversalKeySource(), ledger, reversalService);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
@@ -214,11 +215,12 @@ class GatewayReversalTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 400})
-    void anotherGroupCompletesTheReversalsOfAGroupThatReachesNoGuarantor(int tapCount) {
-        GatewayFixture groups = new GatewayFixture(23, Map.of(), 2);
+    @CsvSource({"1, 2, false", "400, 2, false", "5, 3, false", "1, 2, true"})
+    void anotherGroupCompletesTheReversalsOfAGroupThatReachesNoGuarantor(
+            int tapCount, int groupCount, boolean losesLedger) {
+        GatewayFixture groups = new GatewayFixture(23, Map.of(), groupCount);
         Payer owner = groups.createPayer();
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < 3 * (groupCount - 1); index++) {
             for (ScriptedGuarantor guarantor : groups.guarantors) {
                 groups.simulation.getNetwork().blockLink(groups.getGateway(index), guarantor.endpoint);
             }
@@ -233,6 +235,18 @@ class GatewayReversalTest {
                 reversals,
                 GatewayFixture.LONG_TIMEOUT,
                 (_, outcome) -> assertThat(outcome.isReversed()).isTrue());
+        if (losesLedger) {
+            groups.simulation.runUntil(
+                    () -> groups.gateways[0]
+                            .getStatus()
+                            .get("completion_entries")
+                            .equals(1),
+                    GatewayFixture.LONG_TIMEOUT);
+            groups.gatewayMachines
+                    .subList(0, 3)
+                    .forEach(gateway -> groups.ledgerMachines.forEach(ledger ->
+                            groups.simulation.getNetwork().blockLink(gateway.getEndpoint(), ledger.getEndpoint())));
+        }
         groups.runBatches(15);
 
         assertThat(groups.getBalance(owner.key)).isEqualTo(tapCount * PRICE);

@@ -91,7 +91,25 @@ class RefusalFinalityTest {
                 () -> assertThat(balance).isLessThan(2 * GatewayFixture.PRICE));
     }
 
-    private void acceptBesideAPendingSpend() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void overruledSpendIsNotChargedAfterASecondRestartInALedgerOutage(int restartedIndex) {
+        Payment pending = acceptBesideAPendingSpend();
+        fixture.stopLedger();
+        fixture.restartGateway(0, false);
+        fixture.simulation.getNetwork().heal();
+        fixture.runBatches(6);
+        assertThat(fixture.submitPayment(pending).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+
+        fixture.restartGateway(restartedIndex, false);
+        fixture.runBatches(3);
+        fixture.startLedger();
+        fixture.runBatches(10);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
+    }
+
+    private Payment acceptBesideAPendingSpend() {
         Payment payment = payer.signPayment();
         IntStream.of(1, 2)
                 .forEach(peer ->
@@ -99,6 +117,7 @@ class RefusalFinalityTest {
         assertThat(fixture.submitPayment(payment).isAccepted()).isFalse();
         assertThat(fixture.submitPayment(1, fixture.createRequest(payer.signAgain(payment))))
                 .isEqualTo(PaymentOutcome.ACCEPTED);
+        return payment;
     }
 
     @Test

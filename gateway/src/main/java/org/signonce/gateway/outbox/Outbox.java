@@ -224,6 +224,12 @@ public final class Outbox {
         }));
     }
 
+    /** Appends a record with {@code payload} for the processor, and removes {@code entry}, also from later recoveries. */
+    public void replaceEntry(OutboxEntry entry, byte[] payload) {
+        append(entry.getRoute(), entry.timeBoundMillis, payload, PaymentIdClaims.NONE, _ -> {});
+        store.discard(entry);
+    }
+
     /** Passes the payload of an unreleased entry to {@code callback}, possibly inside this call. */
     public void readPayload(OutboxEntry entry, Consumer<byte[]> callback) {
         store.readPayload(entry, callback);

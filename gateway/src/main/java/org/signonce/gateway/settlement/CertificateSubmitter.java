@@ -12,6 +12,7 @@ import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
+import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.Decision;
@@ -61,14 +62,29 @@ public final class CertificateSubmitter implements Outbox.Processor {
         for (int partition = 0; partition < directory.ledgerPartitions().size(); partition++) {
             RelayFinder relays = new RelayFinder(environment, directory, receiver, self, partition);
             BundleRouter router = new BundleRouter(environment, directory.parameters(), ledger, relays, partition);
-            submitters.add(new PartitionSubmitter(
-                    environment, networkId, router, outbox, recentSpends, partition, this::handleDecisions));
+            submitters.add(
+                    new PartitionSubmitter(environment, networkId, router, outbox, partition, this::handleDecisions));
         }
     }
 
     @Override
     public void processEntry(OutboxEntry entry) {
-        submitters.get(entry.getRoute()).addEntry(entry);
+        if (entry.isRecovered() && recentSpends.hasOverruledSpends()) {
+            outbox.readPayload(entry, bundle -> removeOverruledSpends(entry, bundle));
+        } else {
+            submitters.get(entry.getRoute()).addEntry(entry);
+        }
+    }
+
+    /** A crash can leave a record in the log that no peer has confirmed, and so a spend that was never accepted. */
+    private void removeOverruledSpends(OutboxEntry entry, byte[] bundle) {
+        List<Certificate> certificates = new ArrayList<>(
+                CertificateBundle.CODEC.decode(networkId, bundle).certificates());
+        if (certificates.removeIf(certificate -> recentSpends.isOverruled(certificate.spend()))) {
+            outbox.replaceEntry(entry, new CertificateBundle(certificates).encode());
+        } else {
+            submitters.get(entry.getRoute()).addEntry(entry);
+        }
     }
 
     @Override

@@ -11,7 +11,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
- * Asks another group of the acquirer to complete the spends for which this gateway reaches no quorum. This gateway keeps each reversal
+ * Asks another group of the acquirer to complete the spends for which this gateway reaches no quorum or no ledger. This gateway keeps each reversal
  * until it is finished, because two groups may forward one to each other.
  */
 final class CompletionForwarder {
@@ -34,15 +34,13 @@ final class CompletionForwarder {
         this.gateways = gateways;
     }
 
-    /** Forwards each reversal once. If the queue is full, a later round offers it again. */
+    boolean isFull() {
+        return requestsByReversal.size() >= ReversalLimits.MAX_OPEN_REQUESTS;
+    }
+
     void addReversal(Reversal reversal, CompletionRequest request) {
-        if (!gateways.isEmpty()
-                && !reversal.isForwarded
-                && requestsByReversal.size() < ReversalLimits.MAX_OPEN_REQUESTS) {
-            reversal.isForwarded = true;
-            requestsByReversal.put(reversal, request);
-            scheduleBatch();
-        }
+        requestsByReversal.put(reversal, request);
+        scheduleBatch();
     }
 
     void removeReversal(Reversal reversal) {

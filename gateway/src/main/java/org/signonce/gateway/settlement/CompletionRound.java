@@ -48,7 +48,20 @@ final class CompletionRound {
             LockFetcher locks,
             CertificateStore certificates,
             ReleaseService releases,
-            CompletionForwarder forwarder) {
+            List<CompletionForwarder> forwarders) {
+        /** Forwards a reversal once, to each other group. If all their queues are full, a later round offers it again. */
+        void forwardReversal(Item item) {
+            if (!item.reversal.isForwarded) {
+                for (CompletionForwarder forwarder : forwarders) {
+                    if (!forwarder.isFull()) {
+                        item.reversal.isForwarded = true;
+                        forwarder.addReversal(
+                                item.reversal, new CompletionRequest(item.spend.signedSpend(), item.spend.locks()));
+                    }
+                }
+            }
+        }
+
         Counter getAbandonedCounter(RefusalCode reason) {
             return environment
                     .getMetrics()
@@ -86,6 +99,7 @@ final class CompletionRound {
                 }
             } else {
                 slot.release();
+                items.forEach(context::forwardReversal);
                 items.forEach(item -> listener.onResult(item.reversal, Obstacle.LEDGER));
             }
         });
@@ -181,8 +195,7 @@ final class CompletionRound {
                 refused.answeredMembers());
         boolean isRetryable = refused.code().isRetryable();
         if (isRetryable && request.needsCertificate && !request.hasQuorumOfAnswers) {
-            context.forwarder.addReversal(
-                    reversal, new CompletionRequest(request.payment.signedSpend(), request.payment.locks()));
+            context.forwardReversal(request.item);
         }
         boolean isContested = request.needsCertificate
                 && refused.finalRefusalCount() > 0

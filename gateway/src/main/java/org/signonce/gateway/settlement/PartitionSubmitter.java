@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
 import org.signonce.protocol.Certificate;
@@ -45,7 +44,6 @@ final class PartitionSubmitter {
     private final NetworkId networkId;
     private final BundleRouter router;
     private final Outbox outbox;
-    private final RecentSpends recentSpends;
     private final int partition;
     private final Listener listener;
     private final Backoff backoff;
@@ -60,14 +58,12 @@ final class PartitionSubmitter {
             NetworkId networkId,
             BundleRouter router,
             Outbox outbox,
-            RecentSpends recentSpends,
             int partition,
             Listener listener) {
         this.environment = environment;
         this.networkId = networkId;
         this.router = router;
         this.outbox = outbox;
-        this.recentSpends = recentSpends;
         this.partition = partition;
         this.listener = listener;
         this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofMillis(500), environment.getRandom());
@@ -105,12 +101,8 @@ final class PartitionSubmitter {
 
     private void readPayloads(List<OutboxEntry> taken, List<byte[]> payloads) {
         if (payloads.size() < taken.size()) {
-            OutboxEntry entry = taken.get(payloads.size());
-            outbox.readPayload(entry, payload -> {
-                payloads.add(
-                        entry.isRecovered() && recentSpends.hasOverruledSpends()
-                                ? removeOverruledSpends(payload)
-                                : payload);
+            outbox.readPayload(taken.get(payloads.size()), payload -> {
+                payloads.add(payload);
                 readPayloads(taken, payloads);
             });
         } else if (taken.size() == 1) {
@@ -118,14 +110,6 @@ final class PartitionSubmitter {
         } else {
             environment.offload(() -> mergeBundles(payloads), merged -> sendSubmission(taken, payloads, merged));
         }
-    }
-
-    /** A crash can leave a record in the log that no peer has confirmed, and so a spend that was never accepted. */
-    private byte[] removeOverruledSpends(byte[] bundle) {
-        return new CertificateBundle(CertificateBundle.CODEC.decode(networkId, bundle).certificates().stream()
-                        .filter(certificate -> !recentSpends.isOverruled(certificate.spend()))
-                        .toList())
-                .encode();
     }
 
     private Submission mergeBundles(List<byte[]> payloads) {

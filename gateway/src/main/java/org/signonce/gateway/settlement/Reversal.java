@@ -108,7 +108,7 @@ final class Reversal {
     @Nullable
     Obstacle obstacle;
 
-    /** Whether the {@link CompletionForwarder} has taken it. */
+    /** Whether a {@link CompletionForwarder} has taken it. */
     boolean isForwarded;
 
     private final List<Runnable> listeners = new ArrayList<>(0);

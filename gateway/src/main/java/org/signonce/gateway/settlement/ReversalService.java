@@ -61,7 +61,7 @@ public final class ReversalService {
             RecentSpends recentSpends,
             MerchantRegistry merchants,
             ReleaseService releases,
-            List<Endpoint> otherGroupGateways) {}
+            List<List<Endpoint>> otherGroups) {}
 
     public ReversalService(Environment environment, Dependencies dependencies) {
         this.environment = environment;
@@ -74,7 +74,9 @@ public final class ReversalService {
                 new LockFetcher(dependencies.ledger),
                 dependencies.certificates,
                 dependencies.releases,
-                new CompletionForwarder(environment, dependencies.otherGroupGateways));
+                dependencies.otherGroups.stream()
+                        .map(gateways -> new CompletionForwarder(environment, gateways))
+                        .toList());
         this.completer = new SpendCompleter(
                 dependencies.networkId, roundContext, dependencies.completionOutbox, dependencies.admission, table);
         this.submitter = new ReversalSubmitter(environment, dependencies, table, completer);

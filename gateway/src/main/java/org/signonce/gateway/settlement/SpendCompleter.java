@@ -179,7 +179,7 @@ final class SpendCompleter implements Outbox.Processor {
         if (batch != null && --batch.unfinishedCount == 0) {
             outbox.release(batch.entry);
         }
-        roundContext.forwarder().removeReversal(reversal);
+        roundContext.forwarders().forEach(forwarder -> forwarder.removeReversal(reversal));
         inheritedCount -= reversal.isInherited() ? 1 : 0;
         table.finishReversal(reversal, isCompleted);
     }
