@@ -20,5 +20,6 @@ a wallet pays offline. A terminal takes one payment for each invoice, and gatewa
 
 **Cost.** A new method, and one index entry for each sender and block. Such a wallet's first transfer needs the ledger and its index, and its first refresh waits up to 2 s for them.
 A ledger of an earlier release lists nothing, so the wallet asks again; a tester (a model) found that the first version took that for an empty list. TypeScript signs once more for each transfer.
+The same tester found that `wallet create` took its new key for an existing one, and so could not send while the archive was absent.
 
 **Tests.** `WalletRetryTest.restoredWalletRecognizesARequestId`, `wallet-retry.test.ts`.

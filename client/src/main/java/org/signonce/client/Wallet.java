@@ -66,7 +66,12 @@ public final class Wallet implements AutoCloseable {
         return create(network, directory, key, config, /* isKeyNew= */ false);
     }
 
-    private static Wallet create(
+    /**
+     * Like {@link #create(NetworkDirectory, Path, SigningKey, WalletConfig)}.
+     *
+     * @param isKeyNew true only if {@code key} has never signed. Otherwise the first transfer needs the key's earlier ones from the ledger
+     */
+    public static Wallet create(
             NetworkDirectory network, Path directory, SigningKey key, WalletConfig config, boolean isKeyNew) {
         BlockingLoop loop = new BlockingLoop(ProductionEnvironment.builder("wallet", network)
                 .createDataDirectory(directory)

@@ -52,6 +52,22 @@ class WalletSystemTest {
     static final ClusterExtension CLUSTER =
             new ClusterExtension(ClusterExtension.createSmallTopology().build());
 
+    @Test
+    void walletThatTheCommandHasCreatedReadsNoEarlierTransfers() throws Exception {
+        Path directory = CLUSTER.createDirectory("wallet");
+        runWalletCommand(
+                "create", directory, "--cluster", CLUSTER.getDeployment().directory());
+        Wallet wallet = CLUSTER.closeAfterTest(
+                Wallet.open(CLUSTER.getNetwork(), directory, WalletConfig.DEFAULT.withAutomaticMaintenance(false)));
+        PublicKey recipient = ClusterExtension.generateKey().getPublicKey();
+
+        List<Throwable> failures = runWhilePaused(
+                CLUSTER.getDeployment().listNodes(Role.LEDGER),
+                List.of(() -> catchThrowable(() -> wallet.send(recipient, 1, "order-1"))));
+
+        assertThat(failures).extracting("code").containsExactly(WalletException.Code.INSUFFICIENT_FUNDS);
+    }
+
     /** Pausing the ledger keeps the next batch from being sealed, however slow this machine is. */
     @Test
     void oneWalletPays500TimesBetweenTwoBatchesAndAllAreConfirmed() throws Exception {

@@ -48,7 +48,7 @@ public final class WalletCommand {
 
         @Override
         void execute() throws IOException {
-            try (Wallet wallet = createWallet(network, SelfCheckingKeys.generateKey())) {
+            try (Wallet wallet = createWallet(network, SelfCheckingKeys.generateKey(), /* isKeyNew= */ true)) {
                 var created = new Created(
                         wallet.getPublicKey(),
                         wallet.getPublicKey().toChecksummedHex(),
@@ -76,7 +76,7 @@ public final class WalletCommand {
             boolean isRepeated = Files.exists(getKeyFile())
                     && Wallet.readKey(getKeyFile()).getPublicKey().equals(key.getPublicKey())
                     && readNetwork().parameters().equals(network.readNetwork().parameters());
-            try (Wallet wallet = isRepeated ? openWallet() : createWallet(network, key)) {
+            try (Wallet wallet = isRepeated ? openWallet() : createWallet(network, key, /* isKeyNew= */ false)) {
                 printBalance(wallet.refresh());
             }
         }

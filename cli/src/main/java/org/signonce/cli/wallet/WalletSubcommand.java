@@ -67,7 +67,7 @@ abstract class WalletSubcommand implements Callable<Integer> {
     }
 
     /** Writes the key last, so that the command can be repeated after a failed write. */
-    Wallet createWallet(NetworkOptions networkOptions, SigningKey key) throws IOException {
+    Wallet createWallet(NetworkOptions networkOptions, SigningKey key, boolean isKeyNew) throws IOException {
         NetworkDirectory network = networkOptions.readNetwork();
         if (!Files.exists(getKeyFile())) {
             Json.write(directory.resolve(NETWORK_FILE), network);
@@ -76,7 +76,7 @@ abstract class WalletSubcommand implements Callable<Integer> {
                 AtomicFiles.writePublic(directory.resolve(CLUSTER_LINK_FILE), clusterDirectory + "\n");
             }
         }
-        return Wallet.create(network, directory, key, CONFIG);
+        return Wallet.create(network, directory, key, CONFIG, isKeyNew);
     }
 
     Path getKeyFile() {

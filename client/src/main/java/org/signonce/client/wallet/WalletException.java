@@ -14,7 +14,7 @@ public final class WalletException extends RuntimeException {
         PAYMENT_ID_REUSED,
         /** The ledger or a gateway refused for good. */
         REFUSED,
-        /** No committee both takes new locks and answers with a quorum. A later attempt may succeed. */
+        /** No committee both takes new locks and answers with a quorum. A later attempt may succeed; a payout of a list needs a new request ID. */
         NO_COMMITTEE,
         /** The funds suffice, but are in locks that expired while the wallet was offline. {@link Balance#waits} says when they return. */
         AWAITING_RECLAIM
