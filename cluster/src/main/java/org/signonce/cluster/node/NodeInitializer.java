@@ -109,6 +109,11 @@ public final class NodeInitializer {
         Storage storage = environment.getStorage();
         AccessPolicyReplica.initialize(
                 storage, context.directory(), context.config().role() == Role.LEDGER && mode == Mode.GENESIS);
+        if (mode != Mode.GENESIS
+                && List.of(Role.GUARANTOR, Role.GATEWAY)
+                        .contains(context.config().role())) {
+            AnnouncementRelay.initializeReplacement(storage);
+        }
         switch (context.config().role()) {
             case LEDGER -> {
                 if (mode == Mode.GENESIS) {
@@ -138,9 +143,7 @@ public final class NodeInitializer {
                         context.config().name(),
                         environment.getRandom());
         }
-        if (mode != Mode.GENESIS) {
-            AnnouncementRelay.initializeReplacement(storage);
-        }
+
         GuarantorNode.initialize(storage);
     }
 

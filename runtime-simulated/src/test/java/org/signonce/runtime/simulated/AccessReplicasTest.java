@@ -16,6 +16,7 @@ import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.access.EndorsedAnnouncement;
+import org.signonce.protocol.access.GrowthReport;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -34,6 +35,7 @@ import org.signonce.runtime.access.AccessReplicas;
 import org.signonce.runtime.access.AnnouncementRelay;
 import org.signonce.runtime.access.AnnouncementReplica;
 import org.signonce.runtime.access.AnnouncementTable;
+import org.signonce.runtime.access.GrowthRegistry;
 import org.signonce.runtime.access.LedgerFacts;
 import org.signonce.runtime.access.QuerySigner;
 import org.signonce.runtime.access.Serials;
@@ -246,6 +248,42 @@ class AccessReplicasTest {
         simulation.runFor(TIMEOUT.multipliedBy(2));
         assertThat(callInternalMethod()).isEqualTo("served");
         assertThat(fetchAnnouncements().getOrThrow()).containsExactly(announcement);
+    }
+
+    @Test
+    void gatewayWithANewDiskDoesNotCompleteAnotherNewDisk() {
+        revokeNodeAndStopLedger();
+        SimulatedEnvironment gateway = gateways.getFirst().boot();
+        AnnouncementRelay.initializeReplacement(gateway.getStorage());
+        startGateway(gateway);
+
+        startWithNewDisk(guarantor);
+
+        assertThat(callInternalMethod()).isEqualTo("UNAVAILABLE");
+    }
+
+    @Test
+    void onlyTheOperatorReportsItsGrowthAndARecoveryDoesNotEraseIt() {
+        new GrowthRegistry(gateways.getFirst().boot()).start(networkId);
+
+        assertThat(exchangeGrowth(client, 0, true)).isFalse();
+        assertThat(exchangeGrowth(internalCaller, 0, true)).isTrue();
+        assertThat(exchangeGrowth(internalCaller, 7, false)).isFalse();
+        assertThat(exchangeGrowth(internalCaller, 7, true)).isTrue();
+        assertThat(exchangeGrowth(internalCaller, 0, false)).isTrue();
+    }
+
+    private boolean exchangeGrowth(Environment caller, long lineageId, boolean hasGrown) {
+        var report = new GrowthReport("acme", lineageId, hasGrown);
+        return simulation
+                .<CallResult<Boolean>>await(callback -> caller.getNetwork()
+                        .call(
+                                gateways.getFirst().getEndpoint(),
+                                AccessMethods.EXCHANGE_GROWTH,
+                                report,
+                                TIMEOUT,
+                                callback))
+                .getOrThrow();
     }
 
     private OperatorAnnouncement signAnnouncement(long serial, String... revokedNames) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
@@ -67,7 +69,7 @@ public final class AnnouncementRelay {
             Environment environment, NetworkDirectory directory, Endpoint self, AnnouncementTable table) {
         var relay = new AnnouncementRelay(environment, directory, self, table);
         environment.getStorage().readSnapshot(SNAPSHOT_NAME).ifPresent(relay::loadSnapshot);
-        serveEndorsements(environment, table, relay::listEndorsements);
+        serveEndorsements(environment, table, () -> relay.isNewDisk, relay::listEndorsements);
         table.addPollListener(relay::handleLedgerPoll);
         return relay;
     }
@@ -80,7 +82,7 @@ public final class AnnouncementRelay {
                 announcement.getOrganization(), EndorsedAnnouncement.sign(networkId, announcement, ledgerKey));
         table.listAnnouncements().forEach(endorser);
         table.addListener(endorser);
-        serveEndorsements(environment, table, () -> List.copyOf(endorsements.values()));
+        serveEndorsements(environment, table, () -> false, () -> List.copyOf(endorsements.values()));
     }
 
     /** Returns whether this process has yet to ask for the announcements or, on a new disk, to get them. */
@@ -89,13 +91,17 @@ public final class AnnouncementRelay {
     }
 
     private static void serveEndorsements(
-            Environment environment, AnnouncementTable table, Supplier<List<EndorsedAnnouncement>> source) {
-        environment
-                .getNetwork()
-                .register(
-                        AccessMethods.GET_ENDORSED_ANNOUNCEMENTS,
-                        (_, digest, responder) ->
-                                responder.respond(digest.equals(table.getDigest()) ? List.of() : source.get()));
+            Environment environment,
+            AnnouncementTable table,
+            BooleanSupplier isIncomplete,
+            Supplier<List<EndorsedAnnouncement>> source) {
+        environment.getNetwork().register(AccessMethods.GET_ENDORSED_ANNOUNCEMENTS, (_, digest, responder) -> {
+            if (isIncomplete.getAsBoolean()) {
+                responder.fail(ErrorCode.UNAVAILABLE, "this node has a new disk, and no announcements yet");
+            } else {
+                responder.respond(digest.equals(table.getDigest()) ? List.of() : source.get());
+            }
+        });
     }
 
     private void handleLedgerPoll(Endpoint ledgerNode, boolean hasAnswered) {

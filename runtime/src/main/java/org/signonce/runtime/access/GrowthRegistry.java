@@ -52,7 +52,8 @@ public final class GrowthRegistry {
                 writeSnapshot();
             }
             GrowthReport stored = reportsByOrganization.get(report.organization());
-            responder.respond(stored != null && stored.lineageId() == report.lineageId());
+            // The report of a recovered map shows that every disk of the original lineage, 0, is outdated.
+            responder.respond(stored != null && (report.lineageId() == 0 || report.lineageId() == stored.lineageId()));
         });
     }
 
