@@ -21,6 +21,7 @@ import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.local.LocalCluster;
+import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.access.AccessMethods;
@@ -155,6 +156,16 @@ class JoinNetworkTest {
             String status = NodeProbe.fetchPage(node, "/status");
             assertThat(status).doesNotContain("was not issued by the current CA");
             waitUntil("the node is ready", () -> NodeProbe.isReady(node));
+
+            // A node that was down when its tls.pem was replaced has no such file.
+            nodes.killNode(node);
+            Files.delete(previousTlsFile);
+            nodes.startNode(node);
+            waitUntil("the node has started", () -> NodeProbe.fetchVersion(node) != null);
+            String statusWithoutFile = NodeProbe.fetchPage(node, "/status");
+            ExpectedFailure.expectFailure(
+                    "a node that is down when a CA reset replaces its tls.pem is cut off",
+                    () -> assertThat(statusWithoutFile).doesNotContain("was not issued by the current CA"));
         }
     }
 
