@@ -6,6 +6,6 @@
 
 **Fix.** `SpendInspector` asks every group of the acquirer. A spend that one of them has assigned is looked up on the ledger, as any retry is.
 
-**Cost.** While another group has no majority, a duplicate is `pending` instead of refused. The refusal returns once the accepting group has forgotten the ID.
+**Cost.** While another group has no majority, a duplicate is `pending` instead of refused. The refusal returns once the accepting group has forgotten the ID. It also stays while that group is not upgraded: a tester showed that waiting for it made every duplicate `pending` during an upgrade.
 
 **Test.** `AcceptedRetryTest`.

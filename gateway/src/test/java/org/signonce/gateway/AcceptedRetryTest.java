@@ -114,6 +114,19 @@ class AcceptedRetryTest {
     }
 
     @Test
+    void secondSpendForAPaymentIdIsRefusedWhileAnotherGroupIsNotUpgraded() {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        for (var machine : fixture.gatewayMachines.subList(OTHER_GROUP, OTHER_GROUP + 3)) {
+            machine.kill();
+            // This process answers every other method with UNKNOWN_METHOD.
+            machine.boot().getNetwork().register(LedgerMethods.GET_SPEND_DETAILS, (_, _, _) -> {});
+        }
+        fixture.runBatches(2);
+
+        assertThat(submitAt(0, payer.signAgain(payment)).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+    }
+
+    @Test
     void secondSpendForAPaymentIdIsNotAcceptedByAnotherGroup() {
         assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
 

@@ -3,10 +3,12 @@ package org.signonce.gateway.group;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -59,7 +61,11 @@ public final class SpendInspector {
     /** Returns the verdict on one claim, which is {@code UNKNOWN} while the answers do not suffice. */
     @FunctionalInterface
     private interface Rule {
-        Verdict decideClaim(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers);
+        Verdict decideClaim(
+                PaymentIdClaims claims,
+                int index,
+                Map<Endpoint, SpendInspection> answers,
+                Set<Endpoint> outdatedGateways);
     }
 
     /** {@code hasBacklog} supplies this gateway's {@link SpendInspection#hasBacklog}. */
@@ -80,7 +86,8 @@ public final class SpendInspector {
                 .toList();
         List<Endpoint> gateways = groups.stream().flatMap(List::stream).toList();
         this.paymentIdQueries = new QueryQueue(gateways, this::decidePaymentId);
-        this.certificateQueries = new QueryQueue(gateways, this::decideCertificate);
+        this.certificateQueries =
+                new QueryQueue(gateways, (claims, index, answers, _) -> decideCertificate(claims, index, answers));
     }
 
     public void start() {
@@ -100,7 +107,8 @@ public final class SpendInspector {
         certificateQueries.addQuery(spend, callback);
     }
 
-    private Verdict decidePaymentId(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {
+    private Verdict decidePaymentId(
+            PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers, Set<Endpoint> outdatedGateways) {
         Verdict verdict = decideInOwnGroup(claims, index, answers);
         for (List<Endpoint> group : groups) {
             if (!group.equals(members)) {
@@ -112,6 +120,9 @@ public final class SpendInspector {
                 int matchCount = Collections.frequency(values, claims.getValue(index));
                 int opposingCount =
                         values.size() - matchCount - Collections.frequency(values, FingerprintTable.CONTESTED);
+                // After a pending outcome, the terminal could take the duplicate to the group that is not upgraded.
+                opposingCount +=
+                        (int) group.stream().filter(outdatedGateways::contains).count();
                 if (2 * matchCount > group.size()) {
                     return Verdict.CHARGED;
                 }
@@ -224,6 +235,7 @@ public final class SpendInspector {
         private final PaymentIdClaims claims;
         private final Map<Integer, Consumer<Verdict>> callbacksByIndex;
         private final Map<Endpoint, SpendInspection> answers = new LinkedHashMap<>();
+        private final Set<Endpoint> outdatedGateways = new HashSet<>();
         private int callCount;
 
         Round(Rule rule, PaymentIdClaims claims, Map<Integer, Consumer<Verdict>> callbacksByIndex, int callCount) {
@@ -238,9 +250,11 @@ public final class SpendInspector {
             if (result instanceof CallResult.Success<SpendInspection>(SpendInspection answer)
                     && answer.assignments().getCount() == claims.getCount()) {
                 answers.put(gateway, answer);
+            } else if (result instanceof CallResult.Failure<?> failure && failure.code() == ErrorCode.UNKNOWN_METHOD) {
+                outdatedGateways.add(gateway);
             }
             for (int index : List.copyOf(callbacksByIndex.keySet())) {
-                Verdict verdict = rule.decideClaim(claims, index, answers);
+                Verdict verdict = rule.decideClaim(claims, index, answers, outdatedGateways);
                 if (verdict != Verdict.UNKNOWN || callCount == 0) {
                     Objects.requireNonNull(callbacksByIndex.remove(index)).accept(verdict);
                 }
