@@ -10,9 +10,18 @@ import java.nio.file.Path;
 import java.util.List;
 import org.signonce.client.Ledger;
 import org.signonce.client.Wallet;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.local.JvmOptions;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.FundsQuery;
+import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.CallResult;
 
 /** A wallet, a merchant and a terminal that the previous release has created, and the {@link TapProgram} that uses them. */
 final class TapProgramRunner implements AutoCloseable {
@@ -91,14 +100,41 @@ final class TapProgramRunner implements AutoCloseable {
         assertThat(listTaps("cancelled")).isNotEmpty();
         long paidAmount = listTaps("accepted").size() * TapProgram.PRICE;
         long returnedAmount = listTaps("cancelled").size() * TapProgram.PRICE;
-        PublicKey owner = Wallet.readKey(directory.resolve("wallet").resolve(Wallet.KEY_FILE_NAME))
-                .getPublicKey();
-        try (Ledger ledger = Ledger.connect(deployment.readNetworkDirectory(), deployment.readIssuerKey())) {
+        SigningKey ownerKey = Wallet.readKey(directory.resolve("wallet").resolve(Wallet.KEY_FILE_NAME));
+        PublicKey owner = ownerKey.getPublicKey();
+        NetworkDirectory network = deployment.readNetworkDirectory();
+        try (Ledger ledger = Ledger.connect(network, deployment.readIssuerKey());
+                ProductionEnvironment environment =
+                        ProductionEnvironment.builder("owner", network).build()) {
+            LedgerClient client = new LedgerClient(environment, network).setReaderKey(() -> ownerKey);
+            // The returned total is cumulative, so it counts coins again whose merge the wallet has voided.
             waitUntil(
                     "the merchant holds %d and the shopper has %d back".formatted(paidAmount, returnedAmount),
                     () -> ledger.getAccount(merchant).balance() == paidAmount
-                            && ledger.getAccount(owner).balance() + ledger.getReturnedTotal(owner) == returnedAmount);
+                            && ledger.getAccount(owner).balance() + ledger.getReturnedTotal(owner) >= returnedAmount
+                            && ledger.getAccount(owner).balance() + sumUsableCoins(environment, client, owner)
+                                    == FUNDS - paidAmount);
         }
+    }
+
+    /** Sums the return balances, and the coins above each lock's last spent one. A stranded tap below that does not count. */
+    private long sumUsableCoins(ProductionEnvironment environment, LedgerClient client, PublicKey owner) {
+        long amount = 0;
+        for (Committee committee : deployment.readNetworkDirectory().committees()) {
+            var query = new FundsQuery(committee.id(), owner, List.of(), 0, 0);
+            amount += environment
+                    .<CallResult<Funds>>await(callback -> client.watchFunds(query, callback))
+                    .getOrThrow()
+                    .returnBalance();
+            amount += environment
+                    .<CallResult<List<LockStatus>>>await(callback -> client.getLocks(committee.id(), owner, callback))
+                    .getOrThrow()
+                    .stream()
+                    .mapToLong(status ->
+                            status.lock().amount() - status.spentRanges().getHighestEnd())
+                    .sum();
+        }
+        return amount;
     }
 
     @Override
