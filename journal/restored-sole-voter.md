@@ -40,3 +40,7 @@ An operator that grew under an earlier release is protected only once its leader
 ## Test
 
 `ShardMapConsensusTest.nodeThatIsRestoredAsTheOnlyVoterStoresNoMap` and the two `...DoesNotLead` tests, and `AnnouncementOutageTest`.
+
+A further tester got a second vote from a recovered first node that was restored beside two spares, while no witness had the growth report. One peer's answer sufficed, and a spare's log names no
+voters. The node now waits until fewer than three of its peers are silent. A recovery with three absent nodes therefore needs `--nodes`.
+`ShardMapConsensusTest.firstNodeOfARecoveryDoesNotLeadWhileAllOtherVotersMayBeSilent` shows it.

@@ -116,14 +116,34 @@ class AcceptedRetryTest {
     @Test
     void secondSpendForAPaymentIdIsRefusedWhileAnotherGroupIsNotUpgraded() {
         assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        downgradeOtherGroup();
+
+        assertThat(submitAt(0, payer.signAgain(payment)).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+    }
+
+    @Test
+    void retryOfASpendThatAnOutdatedGroupAcceptedIsNotRefusedForAReversedSpend() {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+        Payment second = payer.signAgain(payment);
+        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(2);
+        downgradeOtherGroup();
+
+        PaymentOutcome outcome = submitAt(0, second);
+
+        expectFailure(
+                "a group that is not upgraded counts as opposing the spend",
+                () -> assertThat(outcome.refusal()).isNull());
+    }
+
+    private void downgradeOtherGroup() {
         for (var machine : fixture.gatewayMachines.subList(OTHER_GROUP, OTHER_GROUP + 3)) {
             machine.kill();
             // This process answers every other method with UNKNOWN_METHOD.
             machine.boot().getNetwork().register(LedgerMethods.GET_SPEND_DETAILS, (_, _, _) -> {});
         }
         fixture.runBatches(2);
-
-        assertThat(submitAt(0, payer.signAgain(payment)).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
     }
 
     @Test

@@ -108,6 +108,24 @@ class ShardMapConsensusTest {
         }
     }
 
+    /** To a restored first node, the two look like the spares of a map whose other three voters are down. */
+    @Test
+    void firstNodeOfARecoveryDoesNotLeadWhileAllOtherVotersMayBeSilent() throws Exception {
+        try (var group = new ShardMapGroup(directory, 6)) {
+            group.initializeAfterTotalLoss(0, 1, 2, 3, 4, 5);
+
+            group.startNodes(4, 5, 0);
+
+            var silentPeers = group.getNodes().subList(1, 4).stream()
+                    .map(node -> node.endpoint())
+                    .toList();
+            waitForLeadershipOrReason(group.getPeer(0), "waits for more of " + silentPeers);
+            assertThat(group.findLeader()).isEmpty();
+            group.startNodes(1);
+            group.waitForVoters(0, 1, 4, 5);
+        }
+    }
+
     /** Returns the map in the backup. All nodes are stopped. */
     private static ShardMap backUpFirstNodeAndGrow(ShardMapGroup group) throws Exception {
         group.startNodes(0, 1, 2, 3);

@@ -52,7 +52,7 @@ final class SoleVoterCheck {
 
     /**
      * @param firstPeers the other nodes of a map that a recovery from a total loss has created. Some of them, and of the announced
-     *     ones, may no longer exist. One answer suffices, because all shards stay closed until after the voters are added
+     *     ones, may no longer exist. The silent ones must be too few to be all the other voters, because a spare's log names none
      */
     SoleVoterCheck(
             Environment environment,
@@ -81,8 +81,13 @@ final class SoleVoterCheck {
             return "this disk names one voter of the shard map, but the operator has more, so it is an old copy. Once 'signonce node list' shows a leader, stop this node, empty its data directory and run 'signonce init'";
         }
 
-        if (!firstPeers.isEmpty() && firstPeers.stream().noneMatch(answeredNodes::contains)) {
-            return "this node is the first of a recovered shard map, and waits for one of %s".formatted(firstPeers);
+        List<Endpoint> silentFirstPeers = firstPeers.stream()
+                .filter(peer -> !answeredNodes.contains(peer))
+                .toList();
+        if (!firstPeers.isEmpty()
+                && silentFirstPeers.size() >= Math.min(firstPeers.size(), VoterPolicy.VOTER_COUNT - 1)) {
+            return "this node is the first of a recovered shard map, and waits for more of %s"
+                    .formatted(silentFirstPeers);
         }
         hasPassed = silentPeers.isEmpty();
         return hasPassed
