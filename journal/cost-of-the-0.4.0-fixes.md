@@ -10,3 +10,15 @@
 | 3 | 0.999999 / 1.0 | 101.4 / 87.0 | 582 / 534 | 3,800 / 3,963 |
 
 No run had a violation or an unsettled transfer. Latency and CPU differ by less than the spread of either side. Gateways and guarantors write 5 to 6% more.
+
+## With the watchtower's log and the terminals' second fsync
+
+The same command and method, against the commit "Update the known issues and the upgrade steps" (b2bf44ba).
+
+| Run | Success, 0.3.0 / fixed | p99 in ms | CPU per transfer in µs | Bytes written per transfer |
+|---|---|---|---|---|
+| 1 | 1.0 / 1.0 | 89.6 / 93.2 | 554 / 548 | 3,865 / 4,439 |
+| 2 | 1.0 / 1.0 | 89.6 / 94.2 | 531 / 546 | 3,839 / 4,448 |
+| 3 | 1.0 / 1.0 | 90.1 / 93.2 | 556 / 567 | 3,806 / 4,471 |
+
+No run had a violation or an unsettled transfer. The p99 is 3 to 5 ms higher, and the CPU time is within the spread. The nodes write 16% more; about 440 bytes of that are the watchtower's log.
