@@ -4,8 +4,10 @@
 
 **Cause.** The new `tls.pem` overwrote the only stored copy of the valid key. In a local cluster the command also gave the nodes' `network.json` the new CA at once.
 
-**Fix.** A node that reads a `tls.pem` which it cannot use yet saves its current identity as `tls.pem.previous`, starts from that, and deletes it once `tls.pem` is valid. The command leaves the nodes' `network.json` alone.
+**First attempt.** A node saved its identity as `tls.pem.previous` when it read a `tls.pem` that it could not use yet. That missed a node which was down when the file was replaced.
 
-**Limit.** A node that is down when the file is replaced, or stops within a second of that, still waits for the announcement.
+**Fix.** A node saves every valid identity as `tls.pem.previous`, from its start on, and starts from that file if no trusted CA issued `tls.pem`. Doing so for every defect hid an expired `tls.pem`, which `OperatorLifeCycleTest` showed. The command leaves the nodes' `network.json` alone.
+
+**Cost.** One file write at each start and renewal. A node that cannot write its configuration directory has no copy.
 
 **Test.** `JoinNetworkTest`.

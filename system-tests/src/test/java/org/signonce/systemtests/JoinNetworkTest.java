@@ -5,7 +5,6 @@ import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import static org.signonce.systemtests.CommandResult.runCommand;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -21,7 +20,6 @@ import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.local.LocalCluster;
-import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.access.AccessMethods;
@@ -76,8 +74,7 @@ class JoinNetworkTest {
                 .map(OperatorAnnouncement::getOrganization)
                 .contains("acme");
         waitUntil("the ledger recognizes the operator's certificate", readsSpendFeed);
-        acme.runCommand("certificate", "reset-ca", "--discard-current-ca").requireSuccess();
-        restartNodeBeforeTheResetIsAnnounced(acme);
+        resetAuthorityWhileANodeIsDown(acme);
         CLUSTER.runCommand("operator", "announce", operatorDirectory.resolve("announcement.txt"))
                 .requireSuccess();
         assertThat(CLUSTER.runCommand(registerCommittee).stderr()).contains("acme has 0");
@@ -146,27 +143,24 @@ class JoinNetworkTest {
                 .getOrThrow();
     }
 
-    private static void restartNodeBeforeTheResetIsAnnounced(JoinedOperator operator) throws Exception {
+    /** The node starts, and restarts, before the issuer has announced the reset. */
+    private static void resetAuthorityWhileANodeIsDown(JoinedOperator operator) throws Exception {
         try (LocalCluster nodes = LocalCluster.attach(operator.directory())) {
             NodeSpec node = nodes.getDeployment().nodes().getLast();
-            Path previousTlsFile = nodes.getDeployment().getTlsFile(node).resolveSibling("tls.pem.previous");
-            waitUntil("the node has read its new tls.pem", () -> Files.exists(previousTlsFile));
-            nodes.restartNode(node);
-            waitUntil("the node has started", () -> NodeProbe.fetchVersion(node) != null);
-            String status = NodeProbe.fetchPage(node, "/status");
-            assertThat(status).doesNotContain("was not issued by the current CA");
-            waitUntil("the node is ready", () -> NodeProbe.isReady(node));
-
-            // A node that was down when its tls.pem was replaced has no such file.
             nodes.killNode(node);
-            Files.delete(previousTlsFile);
+            operator.runCommand("certificate", "reset-ca", "--discard-current-ca")
+                    .requireSuccess();
             nodes.startNode(node);
-            waitUntil("the node has started", () -> NodeProbe.fetchVersion(node) != null);
-            String statusWithoutFile = NodeProbe.fetchPage(node, "/status");
-            ExpectedFailure.expectFailure(
-                    "a node that is down when a CA reset replaces its tls.pem is cut off",
-                    () -> assertThat(statusWithoutFile).doesNotContain("was not issued by the current CA"));
+            assertPresentsValidCertificate(node);
+            nodes.restartNode(node);
+            assertPresentsValidCertificate(node);
         }
+    }
+
+    private static void assertPresentsValidCertificate(NodeSpec node) throws Exception {
+        waitUntil("the node has started", () -> NodeProbe.fetchVersion(node) != null);
+        assertThat(NodeProbe.fetchPage(node, "/status")).doesNotContain("was not issued by the current CA");
+        waitUntil("the node is ready", () -> NodeProbe.isReady(node));
     }
 
     /** The nodes then hold announcements that the ledger lacks. */

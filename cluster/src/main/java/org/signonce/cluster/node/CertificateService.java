@@ -1,6 +1,5 @@
 package org.signonce.cluster.node;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -43,10 +42,13 @@ public final class CertificateService {
     private final LocalIdentity local;
     private final Path tlsFile;
 
-    /** Holds the presented identity while the network does not accept the one in {@code tlsFile}, as during a CA reset. */
+    /** The last valid identity, for a start while the CA of {@code tlsFile} is not trusted yet, as during a CA reset. */
     private final Path previousTlsFile;
 
     private final IoQueue fileQueue;
+
+    /** The last identity that was written to {@code previousTlsFile}. Only {@code fileQueue} uses it after the start. */
+    private @Nullable TlsIdentity savedIdentity;
 
     CertificateService(ProductionEnvironment environment, Path tlsFile) {
         this.environment = environment;
@@ -68,6 +70,7 @@ public final class CertificateService {
 
     void start() {
         restorePreviousIdentity();
+        saveIfValid(local.getIdentity());
         // Reads and writes share a queue, so a read of the previous file cannot undo an installation.
         FileReloader.watchFile(environment, fileQueue, this::readFile, this::adoptIdentity);
         environment
@@ -105,7 +108,7 @@ public final class CertificateService {
     }
 
     private void restorePreviousIdentity() {
-        if (local.findDefect(local.getIdentity().certificate()) != null && Files.exists(previousTlsFile)) {
+        if (local.findIssuer().isEmpty() && Files.exists(previousTlsFile)) {
             try {
                 adoptIdentity(requireValid(TlsIdentity.read(previousTlsFile)));
             } catch (IllegalArgumentException | ConfigException exception) {
@@ -120,18 +123,21 @@ public final class CertificateService {
             if (!identity.equals(local.getIdentity())) {
                 requireValid(identity);
             }
-            if (Files.exists(previousTlsFile) && local.findDefect(identity.certificate()) == null) {
-                Files.delete(previousTlsFile);
-            }
+            saveIfValid(identity);
             return identity;
         } catch (IllegalArgumentException exception) {
-            if (!Files.exists(previousTlsFile)) {
-                local.getIdentity().write(previousTlsFile);
-            }
             throw new ConfigException(tlsFile + ": " + exception.getMessage(), exception);
-        } catch (IOException exception) {
-            LOG.warn("Cannot delete {}", previousTlsFile, exception);
-            return identity;
+        }
+    }
+
+    private void saveIfValid(TlsIdentity identity) {
+        if (!identity.equals(savedIdentity) && local.findDefect(identity.certificate()) == null) {
+            savedIdentity = identity;
+            try {
+                identity.write(previousTlsFile);
+            } catch (ConfigException exception) {
+                LOG.warn("Cannot keep a copy of {}: {}", tlsFile, exception.getMessage());
+            }
         }
     }
 
@@ -139,6 +145,7 @@ public final class CertificateService {
         try {
             TlsIdentity identity = requireValid(TlsIdentity.parsePem(text));
             identity.write(tlsFile);
+            saveIfValid(identity);
             return new CallResult.Success<>(identity);
         } catch (IllegalArgumentException | ConfigException exception) {
             return new CallResult.Failure<>(ErrorCode.FAILED_PRECONDITION, String.valueOf(exception.getMessage()));
