@@ -38,10 +38,12 @@ run thousands of taps a second, to cover only damage that coincides with a crash
 |---|---|
 | Resolve the real path, and keep a set of open stores | A worker thread has its own set, and its refused open still releases the lock |
 | A lock file with a process ID | Stale after a crash, and wrong across PID namespaces |
-| A native module for `flock` | A second native dependency |
-| An abstract socket named after the directory's device and inode | Chosen for Linux. The kernel releases it, and closing a file does not. macOS and the BSDs use `O_EXLOCK`, and LevelDB's lock suffices on Windows; only Linux was tested |
+| The `flock` command on an inherited descriptor | Minimal container images lack it |
+| `flock` of the C library, through `koffi` | Chosen for Linux, although it is a second native dependency, of 5.5 MB |
+| An abstract socket named after the directory's device and inode | Also taken on Linux. The kernel releases it, and closing a file does not. macOS and the BSDs use `O_EXLOCK`, and LevelDB's lock suffices on Windows; only Linux was tested |
 
-The socket is per network namespace, so the SDK also has the `flock` command lock an inherited descriptor. Without that command, LevelDB's own lock decides between containers. Another
+The socket is per network namespace, so only the `flock` excludes another container. A review (by a model) found that the first version, which ran the command, took none where
+that was missing; `directory-lock.test.ts` shows it. Another
 local user who can see the directory could bind the name first. That prevents an open, and never permits a second one.
 
 ## The Java directory lock

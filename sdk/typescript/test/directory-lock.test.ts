@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { test } from "node:test";
 import { lockDirectory } from "../src/node/directory-lock.js";
-import { expectFailure } from "./expected-failure.js";
 import { createDirectory } from "./fixtures.js";
 
 test("without the flock command, a directory has a lock that other network namespaces see", async (context) => {
@@ -15,7 +14,5 @@ test("without the flock command, a directory has a lock that other network names
   const { status, error } = spawnSync("flock", ["-n", directory, "true"]);
 
   assert.ifError(error);
-  expectFailure("without flock, only LevelDB's lock excludes another container, and its holder can lose it", () =>
-    assert.equal(status, 1),
-  );
+  assert.equal(status, 1);
 });

@@ -1,14 +1,15 @@
-import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { constants, type FileHandle, open } from "node:fs/promises";
 import { createServer } from "node:net";
+import { constants as osConstants } from "node:os";
 import { createStoreError } from "../store-errors.js";
 
 /** The flag of `open` that takes a `flock` on macOS and the BSDs. */
 const O_EXLOCK = 0x20;
 /** Versions of Node.js pad a shorter name in different ways. */
 const SOCKET_NAME_LENGTH = 108;
-const FLOCK_CONFLICT_EXIT_CODE = 1;
+const LOCK_EX = 2;
+const LOCK_NB = 4;
 
 export type DirectoryLock = { release(): Promise<void> };
 
@@ -32,22 +33,21 @@ export async function lockDirectory(directory: string): Promise<DirectoryLock> {
   }
 }
 
-/**
- * Node.js has no `flock` on Linux, so the command of that name takes it on an inherited descriptor. The lock belongs to the
- * open file and outlives the command. Does nothing where the command is missing or the file system has no such locks.
- */
-async function runFlockCommand(handle: FileHandle): Promise<void> {
-  const child = spawn("flock", ["-n", "3"], { stdio: ["ignore", "ignore", "ignore", handle.fd] });
-  const [exitCode] = await once(child, "exit").catch(() => []);
-  if (exitCode === FLOCK_CONFLICT_EXIT_CODE) throw Object.assign(new Error("the lock is held"), { code: "EAGAIN" });
+/** Node.js has no `flock`, so this calls that of the C library. Does nothing where the file system has no such locks. */
+async function acquireFlock(handle: FileHandle): Promise<void> {
+  const { default: koffi } = await import("koffi");
+  const flock = koffi.load(null).func("int flock(int, int)");
+  if (flock(handle.fd, LOCK_EX | LOCK_NB) !== 0 && koffi.errno() === osConstants.errno.EAGAIN) {
+    throw Object.assign(new Error("the lock is held"), { code: "EAGAIN" });
+  }
 }
 
-/** A name in the abstract socket namespace needs no command, but excludes only processes of one network namespace. */
+/** A name in the abstract socket namespace needs no support from the file system, but excludes only processes of one network namespace. */
 async function bindAbstractSocket(directory: string): Promise<DirectoryLock> {
   // The open handle keeps the inode number from being reused.
   const handle = await open(directory);
   try {
-    await runFlockCommand(handle);
+    await acquireFlock(handle);
     const { dev, ino } = await handle.stat({ bigint: true });
     const server = createServer((socket) => socket.destroy()).unref();
     server.listen({ path: `\0signonce-store-${dev}-${ino}`.padEnd(SOCKET_NAME_LENGTH, "."), exclusive: true });
