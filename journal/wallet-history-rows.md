@@ -8,6 +8,8 @@
 
 **Fix.** TypeScript keeps the spend of each listed payment, and looks all of them up after money has arrived. It stores the ID of a return's lock first. Java records the transfer.
 
+Version 0.3.0 also kept the refund of a reversed tap as completed, and the lookups skip failed payments. `open` now marks that row as failed.
+
 **Cost.** About 150 bytes for each listed payment, and one call for each 64 of them after a return. Payments that 0.3.0 had already pruned get no later refund row.
 
 **Tests.** `wallet-history.test.ts`, `WalletRespendTest.sweepFindsACreditInTransit`. `WalletHistoryTest` and the TypeScript SDK's `cluster.ts` compare a seeded mix with the ledger.

@@ -94,6 +94,18 @@ export function isConsumed(state: WalletState, spend: Spend): boolean {
   return sumUnspentCoins(state, spend) < sumAmounts(spend.inputs);
 }
 
+/** Returns whether a coin may be signed that is neither consumed on the ledger nor in a spend of this wallet. */
+export function hasUntrackedCoins(state: WalletState): boolean {
+  const tracked = createSettledSet(state);
+  for (const record of state.payments.entries.values()) tracked.add(listHeldInputs(state, getSpend(record)));
+  return [...state.locks.entries].some(
+    ([lockId, { nextOffset }]) =>
+      state.restoredLocks.entries.has(lockId) ||
+      state.getProgress(lockId).hiddenAmount > 0n ||
+      tracked.add([{ lockId, offset: 0n, amount: nextOffset }]).length > 0,
+  );
+}
+
 /** A lock can pay while its fallback time is after `minFallbackTimeMillis`. */
 export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint): Balance {
   const { available, reserved, incoming, owed, waitingRanges } = state.getSummary();

@@ -2,8 +2,10 @@ import { encode, type Hex, prefixed, string } from "./codec.js";
 import { computeHash } from "./crypto.js";
 import type { Position } from "./ledger.js";
 import { type Spend, spendCodec } from "./objects.js";
-import { sleepInBackground } from "./retry.js";
+import { computeBackoffMillis, Deadline, sleep, sleepInBackground } from "./retry.js";
 import type { Endpoint } from "./transport.js";
+import { CallError } from "./transport.js";
+import { hasUntrackedCoins } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
 
 const TRANSFER_PREFIX = "earlier-transfer/";
@@ -11,15 +13,18 @@ const SCAN_KEY = "transfers";
 const NONCE_DIGITS = 32;
 const FIRST_POSITION: Position = { height: 1n, blockIndex: 0, eventIndex: 0 };
 const FIRST_READ_TIMEOUT_MILLIS = 2_000;
+/** Covers the default release delay and a release. */
+const SETTLEMENT_TIMEOUT_MILLIS = 15_000;
 const transferCodec = prefixed(1, spendCodec);
 
 /**
  * Copies the transfers that a key made before its wallet's store existed from the ledger, so that a repeated request finds
- * them. It reads on until no signed coin is unsettled, because such a coin may belong to a transfer that is still on its way.
+ * them. It reads on until the ledger has consumed every coin that was signed elsewhere, because such a coin may belong to a
+ * transfer that is still on its way.
  */
 export class EarlierTransfers {
   readonly #nextPositionByPartition = new Map<Endpoint, Position>();
-  #runningRead: Promise<void> | undefined;
+  #runningRead: Promise<boolean> | undefined;
   #hasStarted = false;
 
   constructor(readonly context: WalletContext) {}
@@ -44,10 +49,22 @@ export class EarlierTransfers {
     return computeHash(network.networkId, "wallet/request-nonce", signature).slice(0, NONCE_DIGITS);
   }
 
-  /** Call this after a refresh if `isIncomplete`. It then rejects unless the ledger answers. */
-  async findTransfer(nonce: Hex): Promise<Spend | undefined> {
-    if (this.isIncomplete) await this.#shareRead();
-    return this.context.state.store.read(TRANSFER_PREFIX + nonce, transferCodec);
+  /** Returns `undefined` only once every earlier transfer is known. Rejects while coins that were signed elsewhere stay unsettled. */
+  async findTransfer(nonce: Hex, synchronize: () => Promise<unknown>): Promise<Spend | undefined> {
+    const deadline = new Deadline(SETTLEMENT_TIMEOUT_MILLIS);
+    for (let attemptIndex = 0; ; attemptIndex++) {
+      const isComplete =
+        !this.isIncomplete || (await synchronize().then(() => !this.isIncomplete || this.#shareRead()));
+      const spend = await this.context.state.store.read(TRANSFER_PREFIX + nonce, transferCodec);
+      if (isComplete || spend !== undefined) return spend;
+      if (deadline.remainingMillis === 0) {
+        throw new CallError(
+          "UNAVAILABLE",
+          "coins that this key signed before the restore are not settled, and may pay this request; this call sent nothing, so repeat it later with the same request ID",
+        );
+      }
+      await sleep(computeBackoffMillis(attemptIndex));
+    }
   }
 
   /**
@@ -62,20 +79,23 @@ export class EarlierTransfers {
     await Promise.race([read, sleepInBackground(FIRST_READ_TIMEOUT_MILLIS)]);
   }
 
-  #shareRead(): Promise<void> {
+  #shareRead(): Promise<boolean> {
     this.#runningRead ??= this.#readPartitions().finally(() => {
       this.#runningRead = undefined;
     });
     return this.#runningRead;
   }
 
-  async #readPartitions(): Promise<void> {
+  /** Returns false if a later read may find a further transfer. A ledger that is not upgraded lists none. */
+  async #readPartitions(): Promise<boolean> {
     const { context } = this;
     const { network, owner, state } = context;
-    let isLastRead = state.restoredLocks.entries.size === 0 && context.getBalance().unsettled === 0n;
+    const isLastRead = !hasUntrackedCoins(state);
     const partitions = context.knownCommittees.map(({ id }) => network.getOwnerPartition({ committeeId: id, owner }));
-    for (const partition of new Set(partitions)) isLastRead = (await this.#readPages(partition)) && isLastRead;
-    if (isLastRead) await state.write([state.pendingScans.set(SCAN_KEY, false)]);
+    let isListed = true;
+    for (const partition of new Set(partitions)) isListed = (await this.#readPages(partition)) && isListed;
+    if (isLastRead && isListed) await state.write([state.pendingScans.set(SCAN_KEY, false)]);
+    return isLastRead || !isListed;
   }
 
   /** Returns false if the partition is not upgraded, and so lists no transfers yet. */

@@ -7,9 +7,8 @@ import { WalletError } from "./wallet-error.js";
 import { findOwnNewLock, listMoveTargets, type WalletState } from "./wallet-state.js";
 
 const MAX_REQUEST_ID_LENGTH = 64;
-/** As `InvisibleCharacters` in Java: spaces and the joiners U+200C and U+200D are allowed only inside an ID. */
-const INVISIBLE_PATTERN =
-  /^[\p{Zs}\p{Cf}]|[\p{Zs}\p{Cf}]$|(?!\u200C|\u200D)[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\u115F\u1160\u2800\u3164\uFFA0]|\u034F/u;
+/** As `InvisibleCharacters` in Java: only U+0020 may separate the words of an ID. U+2800 is the blank of Braille. */
+const INVISIBLE_PATTERN = /^ | $|(?! )[\p{Z}\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\u2800]/u;
 /** Twice the promised 24 h, because ledger time runs fast after an outage. */
 const RETENTION_MILLIS = 48n * 3_600_000n;
 

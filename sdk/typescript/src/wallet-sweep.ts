@@ -10,7 +10,7 @@ import type { TransferSender } from "./wallet-transfers.js";
 export type SweepResult = {
   /** What the ledger has moved to the recipient during this call. */
   sentAmount: bigint;
-  /** What is still in transit, reserved or awaiting a reclaim. Repeat the sweep later unless it is 0. */
+  /** What is still in transit, reserved, awaiting a reclaim or owed by merchants. Repeat the sweep later unless it is 0. */
   remainingAmount: bigint;
 };
 
@@ -67,12 +67,12 @@ export async function sweepWallet(
     await transfers.synchronize();
     const isEmpty = sumFunds(context) === 0n && (await verifyEmptyWallet(transfers));
     const remainingAmount = sumFunds(context);
-    const { awaitingReclaim, reserved } = context.getBalance();
+    const { awaitingReclaim, reserved, owed } = context.getBalance();
     const isBlocked = remainingAmount === awaitingReclaim + reserved || deadline.remainingMillis === 0;
     if (isEmpty || (remainingAmount > 0n && isBlocked)) {
       const entries = ids.flatMap((id) => context.state.history.findEntry(id) ?? []);
       const sentAmount = sumAmounts(entries.filter(({ status }) => status === "completed"));
-      return { sentAmount, remainingAmount };
+      return { sentAmount, remainingAmount: remainingAmount + owed };
     }
     await sleep(Math.min(computeBackoffMillis(roundIndex), deadline.remainingMillis));
   }

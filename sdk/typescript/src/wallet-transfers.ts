@@ -55,9 +55,8 @@ export class TransferSender {
     const isEqual = (spend: Spend | undefined) =>
       spend?.payee.kind === "lock" && spend.payee.terms.owner === owner && sumAmounts(spend.inputs) === amount;
     const startTransfer = async (): Promise<TransferOutcome> => {
-      if (this.earlier.isIncomplete) await this.synchronize();
       const nonce = await this.earlier.deriveNonce(requestKey);
-      const paid = await this.earlier.findTransfer(nonce);
+      const paid = await this.earlier.findTransfer(nonce, this.synchronize);
       if (paid !== undefined && !isEqual(paid)) throw createReuseError(requestKey);
       if (paid !== undefined) return { spendId: computeSpendId(context.network.networkId, paid), kind: "accepted" };
       const [committees, timeMillis] = await context.readRecentCommittees();

@@ -1,15 +1,19 @@
 import { computeLockId, computeSpendId, type Spend } from "./objects.js";
 import type { Change } from "./store.js";
 import type { WalletContext } from "./wallet-context.js";
+import { MAX_HISTORY_LENGTH } from "./wallet-history.js";
 import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
+import { recordFailure } from "./wallet-refunds.js";
 import { computeFundedLock, createAmountKey } from "./wallet-requests.js";
 import { getSpend } from "./wallet-state.js";
 
 /**
  * The first release stored no invoice digests, and derived the recovery spend of a `recovering` tap from the tap. Version 0.3.0
- * stored no spends with its history, and kept a funding's request without an ID after a payment from its lock.
+ * stored no spends with its history, kept a funding's request without an ID after a payment from its lock, and listed the refund of
+ * a reversed tap as completed.
  */
-export async function upgradeRecords({ network, signer, state }: WalletContext, invoices: PaidInvoices): Promise<void> {
+export async function upgradeRecords(context: WalletContext, invoices: PaidInvoices): Promise<void> {
+  const { network, signer, state } = context;
   const changes: Change[][] = [];
   for (const [key, record] of [...state.payments.entries]) {
     const spend = getSpend(record);
@@ -34,6 +38,9 @@ export async function upgradeRecords({ network, signer, state }: WalletContext, 
     if (state.locks.entries.get(computeLockId(network.networkId, lock))?.nextOffset === 0n) {
       changes.push([state.requests.set(createAmountKey(lock.amount), request)]);
     }
+  }
+  for (const { id, kind, status } of state.history.listEntries({ limit: MAX_HISTORY_LENGTH })) {
+    if (kind === "payment" && status === "failed") changes.push(recordFailure(context, id));
   }
   await state.write(changes.flat());
 }

@@ -1,10 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { decode } from "../src/codec.js";
+import { computeHash, generateHex } from "../src/crypto.js";
 import type { ReleaseOrder } from "../src/gateway.js";
 import { computeOperationId, type LockStatus, signedOperationCodec } from "../src/ledger.js";
 import type { Spend } from "../src/objects.js";
-import type { Wallet } from "../src/wallet.js";
+import { Wallet } from "../src/wallet.js";
+import { History } from "../src/wallet-history.js";
+import { openStorage } from "../src/wallet-keys.js";
 import {
   createDetails,
   createInvoice,
@@ -101,4 +104,25 @@ test("the reversal of a partly refunded tap fails its refund too", async (contex
     [...listEntries(wallet, "payment"), ...listEntries(wallet, "refund")],
     ["1000 failed", "720 failed"],
   );
+});
+
+test("the refund row that version 0.3.0 kept for a reversed tap is failed", async (context) => {
+  const { wallet, transport, directory } = await createWallet(context);
+  await wallet.close();
+  const { store } = await openStorage(NETWORK.networkId, directory);
+  const history = await History.load(store);
+  for (const status of ["completed", "failed"] as const) {
+    const id = generateHex(32);
+    const refundId = computeHash(NETWORK.networkId, "wallet/refund", id);
+    await store.write(
+      ...history.addEntry({ id, kind: "payment", status, amount: 1_000n }),
+      ...history.addEntry({ id: refundId, kind: "refund", status: "completed", amount: 720n }),
+    );
+  }
+  await store.close();
+
+  const upgraded = await Wallet.open(NETWORK, directory, { transport });
+  context.after(() => upgraded.close());
+
+  assert.deepEqual(listEntries(upgraded, "refund"), ["720 failed", "720 completed"]);
 });

@@ -4,6 +4,7 @@ import { decode } from "../src/codec.js";
 import type { PaymentRequest } from "../src/gateway.js";
 import { type LockStatus, signedOperationCodec } from "../src/ledger.js";
 import { Network } from "../src/network.js";
+import type { Payment } from "../src/objects.js";
 import { Store } from "../src/store.js";
 import { CallError } from "../src/transport.js";
 import { Wallet } from "../src/wallet.js";
@@ -102,7 +103,19 @@ test("a funding that the store has failed to write is never submitted", async (c
 test("a request ID keeps its identity or is refused", async (context) => {
   const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
   transport.startGateways();
-  for (const requestId of ["gift \uD83C", "\uDF81 gift", "\uDF81\uD83C", "gift\u00A0", " gift", "gi\u200Bft"]) {
+  for (const requestId of [
+    "gift \uD83C",
+    "\uDF81 gift",
+    "\uDF81\uD83C",
+    "gift\u00A0",
+    " gift",
+    "gi\u200Bft",
+    "gift\uFE0F",
+    "gi\u200Dft",
+    "gi\u180Bft",
+    "gi\uDB40\uDD00ft",
+    "gift\u00A01",
+  ]) {
     await assert.rejects(
       wallet.send(ANCHORS.ledgerKey, 10n, { requestId }),
       /RangeError.*(unpaired surrogate|invisible character)/,
@@ -213,4 +226,27 @@ test("a restored wallet sends while the ledger is not upgraded, and learns its r
 
   Object.assign(transport.handlers, upgradedHandlers);
   assert.deepEqual(await restored.send(...ORDER), outcome);
+});
+
+test("a restored wallet signs no transfer while an earlier one has not reached the ledger", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  const settlement = context.mock.method(transport, "submit", (payment: Payment) => {
+    transport.recordAt(payment, 0, 1, 2, 3, 4);
+    return true;
+  });
+  const outcome = await wallet.send(...ORDER);
+  const options = { transport, releaseDelayMillis: 1_000 };
+  const restored = await Wallet.restore(NETWORK, createDirectory(), wallet.takeRecoveryCode() as string, options);
+  context.after(() => restored.close());
+  const synchronize = restored.synchronize.bind(restored);
+  context.mock.method(restored, "synchronize", () => synchronize().finally(() => transport.sealBatches(4n)));
+
+  await assert.rejects(restored.send(...ORDER), { name: "CallError", retryable: true });
+  settlement.mock.restore();
+  transport.submit(settlement.mock.calls[0]?.arguments[0] as Payment);
+
+  assert.deepEqual(await restored.send(...ORDER), outcome);
+  assert.equal(restored.getBalance().spendable, 600n);
+  assert.equal((await restored.send(ANCHORS.ledgerKey, 1n, { requestId: "order-2" })).kind, "accepted");
 });

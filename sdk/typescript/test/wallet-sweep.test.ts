@@ -37,3 +37,11 @@ test("a sweep moves a refund that is paid in the batch after the open one", asyn
 
   assert.deepEqual(await wallet.sweep(ANCHORS.ledgerKey), { sentAmount: 700n, remainingAmount: 0n });
 });
+
+test("a sweep reports a merchant's debt as remaining", async (context) => {
+  const { wallet, transport } = await createWallet(context, 100n);
+  transport.startGateways();
+  context.mock.method(wallet.ledger, "getOwedAmount", async () => 300n);
+
+  assert.deepEqual(await wallet.sweep(ANCHORS.ledgerKey), { sentAmount: 100n, remainingAmount: 300n });
+});

@@ -6,16 +6,18 @@ import java.util.regex.Pattern;
 
 /** Characters that a reader cannot see, and that copying from a page or a spreadsheet adds to a text. */
 public final class InvisibleCharacters {
-    /** Control and format characters, and the blank fillers of Hangul and Braille. */
-    private static final String INVISIBLE =
-            "\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}\\x{34F}\\x{115F}\\x{1160}\\x{2800}\\x{3164}\\x{FFA0}";
+    /** Unicode's Default_Ignorable_Code_Point outside the category Cf. {@link Pattern} lacks that property. */
+    private static final String DEFAULT_IGNORABLE = "\\x{34F}\\x{115F}\\x{1160}\\x{17B4}\\x{17B5}\\x{180B}-\\x{180F}"
+            + "\\x{2065}\\x{3164}\\x{FE00}-\\x{FE0F}\\x{FFA0}\\x{FFF0}-\\x{FFF8}\\x{E0000}-\\x{E0FFF}";
+
+    /** U+2800 is the blank of Braille. */
+    private static final String INVISIBLE = "\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}\\x{2800}" + DEFAULT_IGNORABLE;
 
     private static final String PADDING = "[\\p{Zs}" + INVISIBLE + "]";
     private static final Pattern EDGES =
             Pattern.compile("\\A" + PADDING + "++|(?<!" + PADDING + ")" + PADDING + "++\\z");
-    /** Some scripts and emoji need the joiners U+200C and U+200D inside a word. */
-    private static final Pattern MISPLACED =
-            Pattern.compile("\\A" + PADDING + "|" + PADDING + "\\z|[" + INVISIBLE + "&&[^\\x{200C}\\x{200D}]]");
+    /** Only U+0020 may separate the words of an ID, because the other spaces look like it. */
+    private static final Pattern MISPLACED = Pattern.compile("\\A | \\z|(?! )" + PADDING);
 
     private InvisibleCharacters() {}
 

@@ -35,22 +35,54 @@ record PayoutSender(TransferService transfers, RequestIndex requests, List<Payou
     }
 
     /**
-     * Compares a list without a digest, such as one of version 0.3.0, with the payouts that are signed for its request key.
+     * Compares a list without a digest, of version 0.3.0 or of a lost device, with the payouts that are signed for its request key.
      * Returns whether there are any.
      */
     private CompletableFuture<Boolean> checkSignedPayouts() {
-        List<CompletableFuture<Boolean>> matches = IntStream.rangeClosed(0, payouts.size())
-                .mapToObj(index -> requests.findSpend(RequestIndex.createPayoutKey(requestKey, index))
-                        .map(read -> read.thenApply(spend ->
-                                index < payouts.size() && payouts.get(index).matchesSpend(spend))))
-                .flatMap(Optional::stream)
-                .toList();
-        return Futures.collect(matches).thenApply(results -> {
-            if (results.contains(false)) {
-                throw RequestTable.createReuseError(requestKey);
+        List<String> signedKeys = new ArrayList<>();
+        List<CompletableFuture<Boolean>> matches = new ArrayList<>();
+        IntStream.rangeClosed(0, payouts.size()).forEach(index -> {
+            for (String key : List.of(
+                    RequestIndex.createPayoutKey(requestKey, index),
+                    RequestIndex.createLastPayoutKey(requestKey, index))) {
+                requests.findSignedSpend(key).ifPresent(read -> {
+                    signedKeys.add(key);
+                    matches.add(read.thenApply(spend -> index < payouts.size()
+                            && key.equals(selectPayoutKey(index))
+                            && payouts.get(index).matchesSpend(spend)));
+                });
             }
-            return !results.isEmpty();
         });
+        return Futures.collect(matches)
+                .thenCompose(results -> {
+                    if (results.contains(false)) {
+                        throw RequestTable.createReuseError(requestKey);
+                    }
+                    return Futures.matchAny(
+                            signedKeys.stream().map(requests::isRestored).toList());
+                })
+                .thenApply(isRestored -> {
+                    if (isRestored) {
+                        refuseUnsignedPayouts();
+                    }
+                    return !signedKeys.isEmpty();
+                });
+    }
+
+    /** The lost device may have reported any unpaid payout as refused, and its caller may have paid that under a new ID. */
+    private void refuseUnsignedPayouts() {
+        IntStream.range(0, payouts.size())
+                .mapToObj(this::selectPayoutKey)
+                .filter(key -> requests.findSpend(key).isEmpty())
+                .forEach(key -> requests.appendRefusal(key, WalletException.Code.REFUSED));
+    }
+
+    /** Version 0.3.0 gave the last payout an ordinary key. */
+    private String selectPayoutKey(int index) {
+        String key = RequestIndex.createPayoutKey(requestKey, index);
+        return index < payouts.size() - 1 || requests.findSpend(key).isPresent()
+                ? key
+                : RequestIndex.createLastPayoutKey(requestKey, index);
     }
 
     /** Binds the request key to the whole list, durably, before any payout is signed. */
@@ -97,7 +129,7 @@ record PayoutSender(TransferService transfers, RequestIndex requests, List<Payou
 
     private CompletableFuture<Payout.Result> sendPayout(int index) {
         Payout payout = payouts.get(index);
-        String payoutKey = RequestIndex.createPayoutKey(requestKey, index);
+        String payoutKey = selectPayoutKey(index);
         return Futures.run(() -> transfers.send(payout, payoutKey))
                 .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof WalletException refusal
                         ? recordRefusal(payout, payoutKey, refusal)
@@ -116,7 +148,7 @@ record PayoutSender(TransferService transfers, RequestIndex requests, List<Payou
         if (requests.findSpend(payoutKey).isPresent()) {
             return transfers.send(payout, payoutKey);
         }
-        requests.store().history.appendRefusal(requests.signer().derivePaymentId(payoutKey), refusal.getCode());
+        requests.appendRefusal(payoutKey, refusal.getCode());
         return CompletableFuture.failedFuture(refusal);
     }
 }

@@ -1,6 +1,7 @@
 package org.signonce.client.wallet;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,11 +44,11 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
                         .thenApply(secondAmount -> earlierAmount + firstAmount + secondAmount))
                 .thenCompose(
                         movedAmount -> awaitSettlement(MAX_SETTLEMENT_POLLS).thenApply(_ -> createResult(movedAmount)))
-                .thenCompose(sweep -> sweep.remainingAmount() > 0
+                .thenCompose(sweep -> sumFunds() > 0
                         ? CompletableFuture.completedFuture(sweep)
                         : verifyEmptyWallet().thenCompose(isEmpty -> {
                             if (isEmpty) {
-                                return CompletableFuture.completedFuture(sweep);
+                                return CompletableFuture.completedFuture(createResult(sweep.movedAmount()));
                             }
                             if (remainingRounds == 1) {
                                 throw new CallFailedException(
@@ -61,11 +62,17 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
 
     private Sweep createResult(long movedAmount) {
         Balance balance = BalanceCalculator.computeBalance(context);
+        List<Wait> waits = new ArrayList<>(balance.waits());
+        if (balance.owed() > 0) {
+            waits.add(new Wait(Wait.Reason.MERCHANT_DEBT, balance.owed(), null, null));
+        }
+        return new Sweep(movedAmount, sumFunds() + balance.owed(), List.copyOf(waits));
+    }
+
+    private long sumFunds() {
+        Balance balance = BalanceCalculator.computeBalance(context);
         long waitingAmount = balance.waits().stream().mapToLong(Wait::amount).sum();
-        return new Sweep(
-                movedAmount,
-                balance.spendable() + balance.account() + balance.reserved() + waitingAmount,
-                balance.waits());
+        return balance.spendable() + balance.account() + balance.reserved() + waitingAmount;
     }
 
     /**
@@ -77,8 +84,7 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
                 .thenCompose(earlierCount -> awaitCredits()
                         .thenCompose(_ -> refresher.refresh())
                         .thenCompose(_ -> fetchMovementCount())
-                        .thenApply(count ->
-                                count.equals(earlierCount) && createResult(0).remainingAmount() == 0));
+                        .thenApply(count -> count.equals(earlierCount) && sumFunds() == 0));
     }
 
     private CompletableFuture<Long> fetchMovementCount() {

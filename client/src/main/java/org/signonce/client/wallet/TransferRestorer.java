@@ -12,7 +12,8 @@ import org.signonce.runtime.rpc.CallResult;
 
 /**
  * Copies the transfers that a key made before its wallet's log existed from the ledger into the history, where a repeated request
- * finds them. It reads on until no signed coin is unsettled, because such a coin may belong to a transfer that is still on its way.
+ * finds them. It reads on until the ledger has consumed every coin that was signed elsewhere, because such a coin may belong to a
+ * transfer that is still on its way.
  */
 final class TransferRestorer {
     private static final Duration FIRST_READ_TIMEOUT = Duration.ofSeconds(2);
@@ -20,7 +21,7 @@ final class TransferRestorer {
     private final WalletContext context;
     private final WalletState state;
     private final Map<Integer, PaymentEvent.Position> nextPositionByPartition = new HashMap<>();
-    private CompletableFuture<Void> lastRead = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Boolean> lastRead = CompletableFuture.completedFuture(true);
     private boolean hasStarted;
 
     TransferRestorer(WalletContext context) {
@@ -42,16 +43,26 @@ final class TransferRestorer {
         }
         hasStarted = true;
         return CompletableFuture.anyOf(
-                lastRead.exceptionally(_ -> null), Futures.delay(context.environment(), FIRST_READ_TIMEOUT));
+                lastRead.exceptionally(_ -> false), Futures.delay(context.environment(), FIRST_READ_TIMEOUT));
     }
 
-    CompletableFuture<Void> awaitRead() {
+    /** Completes with false if a later read may find a further transfer. A ledger that is not upgraded lists none. */
+    CompletableFuture<Boolean> awaitRead() {
         return lastRead;
     }
 
-    private CompletableFuture<Void> readPartitions() {
-        boolean isLastRead = state.locks.values().stream().allMatch(held -> held.offsetKnown)
-                && BalanceCalculator.computeBalance(context).unsettled() == 0;
+    /** Returns whether a coin may be signed that is neither consumed on the ledger nor in a spend of this wallet. */
+    private boolean hasUntrackedCoins() {
+        CoinSet tracked = CoinSet.ofSettledCoins(state);
+        state.openSpends.values().forEach(open -> tracked.addAll(open.spend.inputs()));
+        return state.locks.values().stream()
+                .anyMatch(held -> !held.offsetKnown
+                        || held.hiddenAmount > 0
+                        || !tracked.addPrefix(held.id, held.nextOffset).isEmpty());
+    }
+
+    private CompletableFuture<Boolean> readPartitions() {
+        boolean isLastRead = !hasUntrackedCoins();
         return Futures.collect(context.committees().listCommitteeIds().stream()
                         .map(committeeId -> context.ledger().getRouting().getLockPartition(committeeId, state.owner))
                         .distinct()
@@ -59,9 +70,10 @@ final class TransferRestorer {
                         .toList())
                 .thenCompose(
                         results -> context.store().history.commitRecords().thenApply(_ -> !results.contains(false)))
-                .thenAccept(isListed -> {
+                .thenApply(isListed -> {
                     state.lacksEarlierTransfers &= !(isLastRead && isListed);
                     context.store().saveCheckpoint();
+                    return isLastRead || !isListed;
                 });
     }
 

@@ -19,7 +19,9 @@ public record Wait(
         CONFIRMATION("waits for the ledger's confirmation"),
         OFFSETS("waits until enough operators report how much of it is spent"),
         FALLBACK_TIME("is in an expired lock, and returns after its fallback time"),
-        SETTLEMENT("is signed and not settled yet; it returns if its payment has failed");
+        SETTLEMENT("is signed and not settled yet; it returns if its payment has failed"),
+        /** Only a {@link Sweep} lists it, because a debt is not part of a {@link Balance}'s funds. */
+        MERCHANT_DEBT("is owed on reversed payments, and arrives once their merchants have the funds");
 
         private final String description;
 

@@ -38,6 +38,7 @@ public final class WalletAgent {
     private final Maintenance maintenance;
     private final SpendableFunds funds;
     private final TransferService transfers;
+    private final RestoreBarrier restoreBarrier;
 
     private WalletAgent(Environment environment, NetworkDirectory directory, SigningKey key, WalletConfig config) {
         NetworkParameters parameters = directory.parameters();
@@ -55,11 +56,13 @@ public final class WalletAgent {
         funder = new LockFunder(context);
         finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
         refresher = new WalletRefresher(context, timer, poller, funder, finder);
+        var recovery = new RangeRecovery(context, timer, router);
+        restoreBarrier = new RestoreBarrier(context, refresher, recovery);
         maintenance = new Maintenance(
                 context,
                 config,
                 refresher,
-                new RangeRecovery(context, timer, router),
+                recovery,
                 new LockMaintainer(context, config.topUpThreshold(), timer, refresher, funder, finder, signer, sender));
         funds = new SpendableFunds(context, refresher, maintenance);
         transfers = new TransferService(context, signer, requests, refresher, finder, sender, funds);
@@ -106,7 +109,9 @@ public final class WalletAgent {
     public CompletableFuture<Transfer> send(PublicKey recipient, long amount, String requestId) {
         return Futures.run(() -> {
             var payout = new Payout(recipient, amount);
-            return refresher.runWithEarlierTransfers(() -> transfers.send(payout, requests.createKey(requestId, 0)));
+            return restoreBarrier
+                    .awaitEarlierTransfers(() -> requests.containsTransfer(requestId))
+                    .thenCompose(_ -> transfers.send(payout, requests.createKey(requestId, 0)));
         });
     }
 
@@ -114,8 +119,11 @@ public final class WalletAgent {
     public CompletableFuture<List<Payout.Result>> sendAll(List<Payout> payouts, String requestId) {
         return Futures.run(() -> {
             List<Payout> copy = List.copyOf(payouts);
-            return refresher.runWithEarlierTransfers(() ->
-                    new PayoutSender(transfers, requests, copy, requests.createKey(requestId, copy.size())).sendAll());
+            return restoreBarrier
+                    .awaitEarlierTransfers(() -> false)
+                    .thenCompose(
+                            _ -> new PayoutSender(transfers, requests, copy, requests.createKey(requestId, copy.size()))
+                                    .sendAll());
         });
     }
 

@@ -95,11 +95,9 @@ final class WalletRefresher {
         return result;
     }
 
-    /** Runs {@code request} once the history holds the key's earlier transfers, which only a restored wallet reads from the ledger. */
-    <T> CompletableFuture<T> runWithEarlierTransfers(Supplier<CompletableFuture<T>> request) {
-        return state.lacksEarlierTransfers
-                ? refresh().thenCompose(_ -> restorer.awaitRead()).thenCompose(_ -> request.get())
-                : request.get();
+    /** Refreshes, and reads the key's earlier transfers: see {@link TransferRestorer#awaitRead}. */
+    CompletableFuture<Boolean> readEarlierTransfers() {
+        return refresh().thenCompose(_ -> restorer.awaitRead());
     }
 
     /** Runs {@code task} directly after a refresh. */

@@ -209,6 +209,26 @@ class WalletRespendTest {
     }
 
     @Test
+    void sweepReportsAMerchantsDebtAsRemaining() {
+        Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        PublicKey recipient = shop.testbed.issuerKey.getPublicKey();
+        Spend spend = device.payAccepted(300).spend();
+        shop.simulation.runFor(Duration.ofMillis(NetworkScenario.ACCEPT_MARGIN_MILLIS));
+        shop.runBatches(5);
+        shop.ledger.submitOperation(new Operation.Transfer(recipient, 300), shop.merchantKey);
+        shop.ledger.submitOperation(new Operation.Reverse(spend), shop.merchantKey);
+
+        Sweep sweep = shop.await(device.wallet.sweep(recipient));
+
+        assertThat(sweep).extracting(Sweep::movedAmount, Sweep::remainingAmount).containsExactly(700L, 300L);
+        assertThat(sweep.waits()).extracting(Wait::amount).containsExactly(300L);
+        shop.ledger.issueFunds(shop.credential.merchant(), 300);
+        shop.runBatches(3);
+        assertThat(shop.await(device.wallet.sweep(recipient))).isEqualTo(new Sweep(300, 0, List.of()));
+    }
+
+    @Test
     void sweepFindsACreditInTransit() {
         Shop.Device restored = shop.createWallet(Shop.MANUAL);
         shop.ledger.issueFunds(shop.merchantKey.getPublicKey(), 500);

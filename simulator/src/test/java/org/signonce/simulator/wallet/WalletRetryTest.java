@@ -21,7 +21,6 @@ import org.signonce.client.wallet.Transfer;
 import org.signonce.client.wallet.WalletAgent;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
-import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.crypto.PublicKey;
@@ -198,8 +197,18 @@ class WalletRetryTest {
     void requestIdKeepsItsIdentityOrIsRefused() {
         Shop.Device sender = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         PublicKey key = shop.credential.merchant();
-        for (String requestId :
-                List.of("gift \uD83C", "\uDF81 gift", "\uDF81\uD83C", "gift\u00A0", " gift", "gi\u200Bft")) {
+        for (String requestId : List.of(
+                "gift \uD83C",
+                "\uDF81 gift",
+                "\uDF81\uD83C",
+                "gift\u00A0",
+                " gift",
+                "gi\u200Bft",
+                "gift\uFE0F",
+                "gi\u200Dft",
+                "gi\u180Bft",
+                "gi\uDB40\uDD00ft",
+                "gift\u00A01")) {
             for (CompletableFuture<?> call : List.of(
                     sender.wallet.send(key, 10, requestId),
                     sender.wallet.sendAll(List.of(new Payout(key, 10)), requestId),
@@ -284,17 +293,47 @@ class WalletRetryTest {
     }
 
     @Test
-    void restoredWalletMissesATransferThatHasNotReachedTheLedger() {
+    void restoredWalletSignsNoTransferWhileAnEarlierOneHasNotReachedTheLedger() {
         Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
-        shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES));
-        Transfer first = shop.await(lost.wallet.send(shop.credential.merchant(), 400, "order-1"));
+        PublicKey key = shop.credential.merchant();
+        List<Payout> payouts = List.of(new Payout(key, 10));
+        Cancellable loss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES));
+        Transfer first = shop.await(lost.wallet.send(key, 400, "order-1"));
+        shop.await(lost.wallet.sendAll(payouts, "wages"));
         Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
 
-        Transfer repeated = shop.await(restored.wallet.send(shop.credential.merchant(), 400, "order-1"));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            for (CompletableFuture<?> call :
+                    List.of(restored.wallet.send(key, 400, "order-1"), restored.wallet.sendAll(payouts, "wages"))) {
+                assertThatThrownBy(() -> shop.await(call))
+                        .isInstanceOf(CallFailedException.class)
+                        .hasMessageContaining("repeat it");
+            }
+            assertThat(restored.wallet.getBalance().spendable()).isEqualTo(590);
+            restored.restartAfterPowerLoss();
+        }
+        restored.signUnusedPayment(90);
+        loss.cancel();
 
-        ExpectedFailure.expectFailure(
-                "a restored wallet does not know the request ID of a transfer that has not reached the ledger",
-                () -> assertThat(repeated.spend()).isEqualTo(first.spend()));
+        assertThat(shop.await(restored.wallet.send(key, 400, "order-1")))
+                .extracting(Transfer::spend, Transfer::isAccepted)
+                .containsExactly(first.spend(), true);
+        assertThat(shop.await(restored.wallet.sendAll(payouts, "wages"))).allMatch(Payout.Result::isAccepted);
+        restored.synchronizeRepeatedly(10, 590);
+    }
+
+    @Test
+    void restoredWalletReleasesTheCoinsOfAnUnusedPaymentBeforeItSends() {
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        lost.signUnusedPayment(400);
+        lost.payAccepted(100);
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
+
+        Transfer transfer = shop.await(restored.wallet.send(shop.credential.merchant(), 400, "order-1"));
+
+        assertThat(transfer.isAccepted()).isTrue();
     }
 
     @ParameterizedTest
@@ -345,18 +384,35 @@ class WalletRetryTest {
     }
 
     @Test
-    void restoredWalletDoesNotKnowTheLengthOfAPayoutList() {
+    void restoredWalletKnowsTheLengthOfAPayoutList() {
         Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         Payout payout = new Payout(shop.credential.merchant(), 10);
         shop.await(lost.wallet.sendAll(List.of(payout), "wages"));
         Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
 
-        Throwable refusal = shop.await(
-                restored.wallet.sendAll(List.of(payout, payout), "wages").handle((_, failure) -> failure));
+        assertReuseIsRefused(restored.wallet.sendAll(List.of(payout, payout), "wages"));
+        assertReuseIsRefused(restored.wallet.sendAll(List.of(), "wages"));
+        assertReuseIsRefused(restored.wallet.send(payout.recipient(), 10, "wages"));
+        assertThat(shop.await(restored.wallet.sendAll(List.of(payout), "wages")))
+                .allMatch(Payout.Result::isAccepted);
+        assertThat(restored.wallet.getBalance().spendable()).isEqualTo(990);
+    }
 
-        ExpectedFailure.expectFailure(
-                "a restored wallet pays what is appended to a payout list",
-                () -> assertThat(refusal).isNotNull());
+    @Test
+    void restoredWalletPaysNoPayoutThatWasReportedAsRefused() {
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_500);
+        List<Payout> payouts = Collections.nCopies(2, new Payout(shop.credential.merchant(), 1_000));
+        assertThat(shop.await(lost.wallet.sendAll(payouts, "wages")).getLast().refusal())
+                .isNotNull();
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL).fundLocks(5_000);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            List<Payout.Result> results = shop.await(restored.wallet.sendAll(payouts, "wages"));
+            assertThat(results.getFirst().isAccepted()).isTrue();
+            assertThat(results.getLast().refusal()).isNotNull();
+            assertThat(restored.wallet.getBalance().spendable()).isEqualTo(5_500);
+            restored.restartAfterPowerLoss();
+        }
     }
 
     private void assertReuseIsRefused(CompletableFuture<?> call) {
