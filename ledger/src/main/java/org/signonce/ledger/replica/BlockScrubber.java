@@ -70,7 +70,7 @@ final class BlockScrubber {
             onChecked.accept(file.end());
             return;
         }
-        store.submit(queue, reader -> findDamage(reader, file, start, end), result -> {
+        store.submit(queue, _ -> findDamage(file, start, end), result -> {
             long reached = result instanceof CallResult.Success<Long>(Long value) ? value : NO_FILE;
             if (reached == end) {
                 report.countScrubbedBytes(end - start);
@@ -126,7 +126,7 @@ final class BlockScrubber {
 
     private long repairPiece(StreamReader reader, StreamId stream, long start, long end) throws IOException {
         BlockFile file = store.getFile(stream, start);
-        long reached = findDamage(reader, file, start, end);
+        long reached = findDamage(file, start, end);
         if (reached != NO_FILE && reached < end) {
             // The log's last file can hold more than the segments lack, and its last block must not be cut.
             long blockEnd = Math.ceilDiv(end, BlockFile.BLOCK_BYTES) * BlockFile.BLOCK_BYTES;
@@ -140,10 +140,16 @@ final class BlockScrubber {
     }
 
     /** Returns the offset up to which the range is intact. */
-    private long findDamage(StreamReader reader, BlockFile file, long start, long end) throws IOException {
-        return file.reaches(disk, end)
-                ? start + reader.readFile(disk, file, start, (int) (end - start)).length
-                : NO_FILE;
+    private long findDamage(BlockFile file, long start, long end) throws IOException {
+        if (!file.reaches(disk, end)) {
+            return NO_FILE;
+        }
+        try (DiskFile opened = disk.openUncached(file.getName())) {
+            return opened == null ? NO_FILE : start + file.read(opened, start, (int) (end - start)).length;
+        } catch (IOException _) {
+            // An unreadable sector is damage too.
+            return start;
+        }
     }
 
     private long getEnd(StreamId stream, BlockFile file) {

@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
     private boolean isFull;
     private boolean isNextSyncFailing;
     private boolean isSyncIgnored;
+    private boolean hasVolatileCache;
     private long syncCount;
     private long reportedCapacityBytes = Long.MAX_VALUE;
 
@@ -59,6 +60,7 @@ public final class SimulatedDisk implements Disk {
     /** Makes file syncs succeed without effect. This is outside the fault model: it shows that a test can fail. */
     public void setSyncIgnored(boolean isSyncIgnored) {
         this.isSyncIgnored = isSyncIgnored;
+        hasVolatileCache |= isSyncIgnored;
     }
 
     /** Flips one bit of the byte at {@code offset}. */
@@ -113,6 +115,18 @@ public final class SimulatedDisk implements Disk {
         SimulatedFile created = new SimulatedFile();
         changeDirectory(files -> files.put(fileName, created));
         return new Handle(created);
+    }
+
+    /** Reads the durable content, unless the device has ignored syncs, and so answers from a cache of its own. */
+    @Override
+    public @Nullable DiskFile openUncached(String fileName) {
+        SimulatedFile file = isAbsent ? null : visibleFiles.get(fileName);
+        if (file == null) {
+            return null;
+        }
+        Handle handle = new Handle(file);
+        handle.readsDurable = !hasVolatileCache;
+        return handle;
     }
 
     @Override
@@ -195,6 +209,7 @@ public final class SimulatedDisk implements Disk {
 
     private final class Handle implements DiskFile {
         private final SimulatedFile file;
+        private boolean readsDurable;
         private boolean isClosed;
 
         private Handle(SimulatedFile file) {
@@ -204,7 +219,7 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void read(long offset, ByteBuffer target) throws IOException {
             requireOpen();
-            file.read(offset, target);
+            file.read(offset, target, readsDurable);
         }
 
         @Override

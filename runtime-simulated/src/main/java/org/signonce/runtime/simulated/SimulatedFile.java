@@ -51,9 +51,10 @@ final class SimulatedFile {
         return visible.size;
     }
 
-    void read(long offset, ByteBuffer target) {
-        if (offset < visible.size) {
-            target.put(visible.bytes, (int) offset, Math.min(target.remaining(), visible.size - (int) offset));
+    void read(long offset, ByteBuffer target, boolean isDurable) {
+        Content content = isDurable ? durable : visible;
+        if (offset < content.size) {
+            target.put(content.bytes, (int) offset, Math.min(target.remaining(), content.size - (int) offset));
         }
     }
 

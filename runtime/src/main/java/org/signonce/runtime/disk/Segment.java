@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.Disk;
+import org.signonce.runtime.storage.DiskFile;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.RecordLog.Entry;
 import org.signonce.runtime.storage.StorageException;
@@ -76,13 +77,19 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
      */
     long readRecords(long fromPosition, long limitPosition, int bufferBytes, Predicate<Entry> consumer)
             throws IOException {
+        return readRecords(file, fromPosition, limitPosition, bufferBytes, consumer);
+    }
+
+    /** Reads through {@code source}, which is another descriptor of this segment's file. */
+    long readRecords(DiskFile source, long fromPosition, long limitPosition, int bufferBytes, Predicate<Entry> consumer)
+            throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(
                         Math.clamp(limitPosition - fromPosition, RECORD_HEADER_BYTES, bufferBytes))
                 .limit(0);
         long position = fromPosition;
         while (position + RECORD_HEADER_BYTES <= limitPosition) {
             if (buffer.remaining() < RECORD_HEADER_BYTES) {
-                file.read(toFileOffset(position), buffer.clear());
+                source.read(toFileOffset(position), buffer.clear());
                 buffer.flip();
             }
             int index = buffer.position();
@@ -94,7 +101,7 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
             buffer.position(index + RECORD_HEADER_BYTES).get(payload, 0, bufferedBytes);
             if (bufferedBytes < payload.length) {
                 long offset = toFileOffset(position) + RECORD_HEADER_BYTES + bufferedBytes;
-                file.read(offset, ByteBuffer.wrap(payload).position(bufferedBytes));
+                source.read(offset, ByteBuffer.wrap(payload).position(bufferedBytes));
             }
             if (buffer.getInt(index + 8) != computeChecksum(payload, payload.length)) {
                 break;

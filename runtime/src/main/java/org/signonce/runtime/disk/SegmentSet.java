@@ -125,7 +125,9 @@ final class SegmentSet {
         for (Segment segment : segments.tailMap(fromPosition).values()) {
             ByteBuffer header = ByteBuffer.allocate(Segment.HEADER_BYTES);
             ByteBuffer expected = Segment.encodeHeader(segment.startPosition(), segment.salt());
-            segment.file().read(0, header);
+            try (DiskFile uncached = disk.openUncached(segment.fileName())) {
+                Objects.requireNonNullElse(uncached, segment.file()).read(0, header);
+            }
             if (!header.flip().equals(expected)) {
                 segment.file().write(0, expected);
                 segment.file().sync();
@@ -140,6 +142,7 @@ final class SegmentSet {
                     fromPosition,
                     limitPosition,
                     toPosition - fromPosition,
+                    /* isUncached= */ true,
                     entry -> position[0] = entry.getNextPosition());
         } catch (CorruptDataException | IOException _) {
             // An unreadable sector is damage too.
@@ -179,7 +182,7 @@ final class SegmentSet {
                 continue;
             }
             Segment segment = floor.getValue();
-            if (!isIntact(segment, entry)) {
+            if (verify(entry.position(), entry.getNextPosition(), entry.getNextPosition()) == entry.position()) {
                 ByteBuffer record = ByteBuffer.allocate(RecordLog.RECORD_OVERHEAD_BYTES + entry.payload().length);
                 segment.encodeRecord(record, entry.position(), entry.payload());
                 segment.file().write(segment.toFileOffset(entry.position()), record.flip());
@@ -188,15 +191,6 @@ final class SegmentSet {
         }
         for (DiskFile file : changedFiles) {
             file.sync();
-        }
-    }
-
-    private static boolean isIntact(Segment segment, Entry entry) {
-        try {
-            return segment.readRecords(entry.position(), entry.getNextPosition(), MAX_READ_BUFFER_BYTES, _ -> false)
-                    > entry.position();
-        } catch (IOException _) {
-            return false;
         }
     }
 
@@ -244,6 +238,12 @@ final class SegmentSet {
     /** Reads records in {@code [fromPosition, limitPosition)}: at least one, and then until {@code maxBytes}. */
     void readRecords(long fromPosition, long limitPosition, long maxBytes, Consumer<Entry> consumer)
             throws IOException {
+        readRecords(fromPosition, limitPosition, maxBytes, /* isUncached= */ false, consumer);
+    }
+
+    private void readRecords(
+            long fromPosition, long limitPosition, long maxBytes, boolean isUncached, Consumer<Entry> consumer)
+            throws IOException {
         long stopPosition = fromPosition + Math.min(limitPosition - fromPosition, Math.max(1, maxBytes));
         int bufferBytes = Math.clamp(maxBytes, MIN_READ_BUFFER_BYTES, MAX_READ_BUFFER_BYTES);
         long position = fromPosition;
@@ -253,10 +253,20 @@ final class SegmentSet {
                 throw new CorruptDataException("log %s has no segment for position %d".formatted(name, position));
             }
             long segmentEnd = getSegmentEnd(position, limitPosition);
-            position = segment.getValue().readRecords(position, segmentEnd, bufferBytes, entry -> {
-                consumer.accept(entry);
-                return entry.getNextPosition() < stopPosition;
-            });
+            try (DiskFile uncached =
+                    isUncached ? disk.openUncached(segment.getValue().fileName()) : null) {
+                position = segment.getValue()
+                        .readRecords(
+                                Objects.requireNonNullElse(
+                                        uncached, segment.getValue().file()),
+                                position,
+                                segmentEnd,
+                                bufferBytes,
+                                entry -> {
+                                    consumer.accept(entry);
+                                    return entry.getNextPosition() < stopPosition;
+                                });
+            }
             if (position < Math.min(segmentEnd, stopPosition)) {
                 throw new CorruptDataException("log segment %s has no valid record at position %d"
                         .formatted(segment.getValue().fileName(), position));

@@ -41,7 +41,12 @@ public final class SnapshotFile {
     }
 
     public static boolean readChunks(Disk disk, String fileName, Consumer<byte[]> consumer) throws IOException {
-        try (DiskFile file = disk.openExisting(fileName)) {
+        return readChunks(disk.openExisting(fileName), fileName, consumer);
+    }
+
+    /** Closes {@code file}, and returns false if it is null. */
+    static boolean readChunks(@Nullable DiskFile file, String fileName, Consumer<byte[]> consumer) throws IOException {
+        try (file) {
             if (file == null) {
                 return false;
             }

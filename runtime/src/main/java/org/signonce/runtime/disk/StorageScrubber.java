@@ -1,5 +1,6 @@
 package org.signonce.runtime.disk;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -173,9 +174,13 @@ public final class StorageScrubber {
         snapshotReads.submit(
                 () -> {
                     try {
-                        storage.readSnapshotChunks(name, chunk -> byteCount[0] += chunk.length);
+                        String fileName = name + SnapshotFile.SUFFIX;
+                        SnapshotFile.readChunks(
+                                storage.getDisk().openUncached(fileName),
+                                fileName,
+                                chunk -> byteCount[0] += chunk.length);
                         return false;
-                    } catch (StorageException _) {
+                    } catch (StorageException | IOException _) {
                         return true;
                     }
                 },

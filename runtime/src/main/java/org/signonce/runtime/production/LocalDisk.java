@@ -38,6 +38,9 @@ public final class LocalDisk implements Disk, Closeable {
     private final Set<Closeable> resources = ConcurrentHashMap.newKeySet();
     private final Set<FileChannel> openChannels = ConcurrentHashMap.newKeySet();
 
+    /** The file system's block size, or 0 while it is unknown. */
+    private volatile int blockBytes;
+
     private LocalDisk(Path directory, @Nullable DirectoryLock lock) {
         this.directory = directory;
         this.lock = lock;
@@ -84,6 +87,20 @@ public final class LocalDisk implements Disk, Closeable {
             return new LocalFile(channel);
         } catch (NoSuchFileException _) {
             return null;
+        }
+    }
+
+    @Override
+    public @Nullable DiskFile openUncached(String fileName) throws IOException {
+        try {
+            if (blockBytes == 0) {
+                blockBytes = Math.toIntExact(Files.getFileStore(directory).getBlockSize());
+            }
+            return new DirectFile(directory.resolve(fileName), blockBytes);
+        } catch (IOException | UnsupportedOperationException _) {
+            // The file is missing, the file system has no direct I/O, or another volume is mounted here.
+            blockBytes = 0;
+            return openExisting(fileName);
         }
     }
 

@@ -34,6 +34,11 @@ public interface Disk {
         return exists(fileName) ? open(fileName) : null;
     }
 
+    /** Like {@link #openExisting}, for verifying synced data: reads bypass the page cache where the file system allows that. */
+    default @Nullable DiskFile openUncached(String fileName) throws IOException {
+        return openExisting(fileName);
+    }
+
     /** Returns another directory, whose operations fail while it is absent. A relative {@code path} starts at this one. */
     Disk resolveDirectory(String path);
 
