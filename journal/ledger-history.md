@@ -54,5 +54,4 @@ header of an empty segment.
 - The index grows on the local disk, by less than 1% of what the archive takes.
 - The event loop still reads from disk once when rules version 2 starts, and for a bundle in which one input has over 16 conflicts.
   `signonce_ledger_blocking_lookups` counts that. If that data was only on the peer, the primary [halted until 0.4.0](halt-on-missing-history.md).
-- Damage to history that is neither in memory nor on the mirror is reported, and needs a restart of the primary.
-- A scrub can be answered from the page cache, so damage to recent files may show only after they are evicted.
+- Until 0.4.0, [history that both nodes lacked](history-that-both-nodes-lack.md) needed a restart, and [a scrub read the page cache](scrub-read-the-page-cache.md).

@@ -11,10 +11,10 @@
 | A missing snapshot of the shard map was not repaired | The failed read was dropped | It counts as damage | `RaftRegisterTest.repairsADamagedSnapshotBeforeTheNextStart` |
 | A node adopted a `tls.pem` whose key did not match | Only the certificate was checked | Parsing an identity signs and verifies once | `TrustChangeTest.shouldRefuseAnIdentityWithTheKeyOfAnother` |
 
-Deriving the history again by itself was rejected: it stops the partition for a replay from genesis, which a backup of one file avoids.
+A running primary now [derives such history in the background](history-that-both-nodes-lack.md).
 Checking the whole history at every start beside an incomplete mirror was rejected: it would stall the ledger for hours.
 
 **Cost.** After a damaged last record, one session starts without comparing the two logs.
 
-**Still open,** with no fix attempted. Derived history that both nodes lack needs a restart of the primary; the test above marks that as expected to fail. A gateway halts on a damaged outbox entry
+**Still open,** with no fix attempted. A gateway halts on a damaged outbox entry
 (`OutboxSpillTest.damagedRecordHaltsNoMember`).

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.BlockFile;
+import org.signonce.ledger.state.PartitionView;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Operation;
@@ -43,13 +44,10 @@ public record LedgerConfig(
     /** Keeps the stakes of all genesis operators far below the limit of the money supply. */
     private static final long MAX_GENESIS_MIN_BOND = 1_000_000_000_000L;
 
-    /** The memory of an account whose reversal key no other account has. */
-    private static final int MERCHANT_ACCOUNT_BYTES = 700;
-
     public LedgerConfig {
         Arguments.requireNonNegative("max_merchant_accounts", maxMerchantAccounts);
         if (maxMerchantAccounts == 0) {
-            maxMerchantAccounts = Runtime.getRuntime().maxMemory() / 4 / MERCHANT_ACCOUNT_BYTES;
+            maxMerchantAccounts = Runtime.getRuntime().maxMemory() / 4 / PartitionView.MERCHANT_ACCOUNT_BYTES;
         }
         genesisAcquirers = genesisAcquirers == null ? List.of() : List.copyOf(genesisAcquirers);
         genesisMinBond = Objects.requireNonNullElse(genesisMinBond, DEFAULT_GENESIS_MIN_BOND);

@@ -143,6 +143,7 @@ public final class LedgerNode implements Node {
                 new PartitionState.Setup(routing, partitionIndex, ledgerKey, hashSeed),
                 streams,
                 history,
+                space,
                 config.snapshotIntervalBytes());
         partition = started;
         SubmissionQueue submissions = new SubmissionQueue(config.maxBacklogBytes());

@@ -118,6 +118,28 @@ class AcquirerActivationTest {
         }
     }
 
+    /** A replay derives other bytes than the conversion has written, so its blocks must not fill a gap. */
+    @Test
+    void gapInConvertedHistoryIsLeftToARestart() throws IOException {
+        loadDisks(1, true);
+        ledger.restartAll();
+        ledger.simulation.runFor(Duration.ofSeconds(70));
+        for (SimulatedMachine machine : List.of(ledger.getPrimary(0), ledger.getMirror(0))) {
+            machine.getSecondDisk().delete(machine.getSecondDisk().listFiles().getFirst());
+        }
+        ledger.simulation.runFor(Duration.ofSeconds(70));
+        assertThat(ledger.getNode(ledger.getPrimary(0))
+                        .getStatus()
+                        .get("storage_errors")
+                        .toString())
+                .contains("no node can read", "HISTORY");
+
+        ledger.getPrimary(0).kill();
+        ledger.start(ledger.getPrimary(0));
+        ledger.awaitReady();
+        new ExportAudit(ledger).auditSpendDetails();
+    }
+
     @Test
     void registrationOfAnAcquirerIsRetryableUntilEveryPrimaryIsUpgraded() throws IOException {
         loadDisks(1, true);

@@ -1,7 +1,6 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -245,18 +244,75 @@ class ArchiveAndRepairTest {
     }
 
     @Test
-    void restartOfThePrimaryDerivesWhatTheMirrorCannotCopy() {
+    void derivedFileThatBothNodesLackReturnsWithoutARestart() {
+        deleteFirstHistoryFiles();
+        ledger.simulation.runFor(Duration.ofSeconds(100));
 
+        assertThat(ledger.machines).allMatch(ledger::isReady);
+        assertMirrorHoldsHistory();
+    }
+
+    /** A simulated restart also empties both indexes, which need the damaged keys. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageToEveryDerivedFileOfBothNodesIsRepaired(boolean isRestarted) {
         for (SimulatedMachine machine : ledger.machines) {
-            SimulatedDisk archive = machine.getSecondDisk();
-            archive.delete(listHistoryFiles(archive).getFirst());
+            for (SimulatedDisk disk : List.of(machine.getDisk(), machine.getSecondDisk())) {
+                listHistoryFiles(disk).stream()
+                        .filter(name -> name.matches("ledger-(history|keys).*") && disk.getFileSize(name) > 200)
+                        .forEach(name -> disk.corruptByte(name, 50));
+            }
         }
+        if (isRestarted) {
+            ledger.restartAll();
+        }
+        pay(liveLock, 40);
+        ledger.simulation.runFor(Duration.ofSeconds(100));
+
+        assertThat(ledger.machines)
+                .allSatisfy(machine -> assertThat(getStatus(machine)).containsEntry("damaged_files", List.of()));
+        assertThat(primary.getDisk().listFiles()).noneMatch(name -> name.contains("staged"));
+        assertMirrorHoldsHistory();
+    }
+
+    /** The start of the log is unreadable meanwhile, so only a replay from the mirror's snapshot can succeed. */
+    @Test
+    void damageBeforeTheMirrorHasItsCopyIsRepairedFromTheMirrorsSnapshot() {
+        ledger.simulation.runUntil(
+                () -> !getStatus(primary)
+                        .get("snapshot_position")
+                        .equals(getStatus(mirror).get("snapshot_position")),
+                TIMEOUT);
+        Object snapshotPosition = getStatus(primary).get("snapshot_position");
+        // A restart empties the memory that holds a second copy.
+        primary.kill();
+        ledger.start(primary);
+        ledger.simulation.runUntil(
+                () -> getStatus(primary).get("snapshot_position").equals(snapshotPosition), TIMEOUT);
+        String newestFile = listHistoryFiles(primary.getDisk()).stream()
+                .filter(name -> name.startsWith("ledger-history"))
+                .toList()
+                .getLast();
+        primary.getDisk().corruptByte(newestFile, primary.getDisk().getFileSize(newestFile) - 1000);
+        ledger.machines.forEach(machine -> machine.getSecondDisk().corruptByte(findFirstLogFile(machine), 50));
+        assertThat(getStatus(mirror).get("snapshot_position")).isNotEqualTo(snapshotPosition);
+
+        ledger.simulation.runUntil(
+                () -> (long) getStatus(mirror).get("snapshot_position") >= (long) snapshotPosition, TIMEOUT);
+
+        ledger.machines.forEach(machine -> machine.getSecondDisk().corruptByte(findFirstLogFile(machine), 50));
+        assertMirrorHoldsHistory();
+    }
+
+    @Test
+    void restartOfThePrimaryDerivesWhatTheMirrorCannotCopy() {
+        // A running primary derives nothing while its disk is low.
+        primary.getDisk().setReportedCapacityBytes(200 << 20);
+        deleteFirstHistoryFiles();
         ledger.simulation.runUntil(
                 () -> getStatus(mirror).get("storage_errors").toString().contains("cannot copy"), TIMEOUT);
         ledger.simulation.runFor(Duration.ofSeconds(100));
-        expectFailure(
-                "only a restart derives history again",
-                () -> assertThat(ledger.isReady(mirror)).isTrue());
+        assertThat(ledger.isReady(mirror)).isFalse();
 
         // With this interval, no snapshot is due by itself.
         ledger.config = new LedgerConfig(
@@ -275,6 +331,7 @@ class ArchiveAndRepairTest {
         ledger.start(primary);
 
         ledger.simulation.runUntil(() -> ledger.isReady(mirror), Duration.ofSeconds(30));
+        primary.getDisk().setReportedCapacityBytes(Long.MAX_VALUE);
         assertHistoryHolds();
     }
 
@@ -323,6 +380,18 @@ class ArchiveAndRepairTest {
         }
     }
 
+    private void deleteFirstHistoryFiles() {
+        for (SimulatedMachine machine : ledger.machines) {
+            machine.getSecondDisk().delete(findFirstFile(machine, "ledger-history"));
+        }
+    }
+
+    private void assertMirrorHoldsHistory() {
+        replaceBothDisks(primary);
+        ledger.awaitReady();
+        assertHistoryHolds();
+    }
+
     private void replaceBothDisks(SimulatedMachine machine) {
         ledger.destroyDisk(machine);
         machine.getSecondDisk().listFiles().forEach(machine.getSecondDisk()::delete);
@@ -355,8 +424,12 @@ class ArchiveAndRepairTest {
     }
 
     private static String findFirstLogFile(SimulatedMachine machine) {
+        return findFirstFile(machine, "ledger-log");
+    }
+
+    private static String findFirstFile(SimulatedMachine machine, String streamPrefix) {
         return listHistoryFiles(machine.getSecondDisk()).stream()
-                .filter(name -> name.startsWith("ledger-log"))
+                .filter(name -> name.startsWith(streamPrefix))
                 .findFirst()
                 .orElseThrow();
     }

@@ -38,10 +38,19 @@ public record BlockFile(String streamName, long start, long end, String replica)
                 : null;
     }
 
+    public static long toBlockStart(long offset) {
+        return offset - offset % BLOCK_BYTES;
+    }
+
     /** The name ends with the version of the format. */
     public String getName() {
         return streamName + "." + HexFormat.of().toHexDigits(start) + "-"
                 + HexFormat.of().toHexDigits(end) + "." + replica + ".v1";
+    }
+
+    /** Returns the temporary file for blocks of this one that were derived again and are not verified yet. */
+    public BlockFile toStaged() {
+        return new BlockFile(streamName, start, end, "staged");
     }
 
     /** Returns the size of the file when it holds the stream up to {@code offset}. */
@@ -59,7 +68,7 @@ public record BlockFile(String streamName, long start, long end, String replica)
     /** Returns the offset up to which the copy on {@code disk} is present and intact. */
     public long verify(Disk disk) throws IOException {
         long offset = start;
-        try (DiskFile file = disk.openExisting(getName())) {
+        try (DiskFile file = disk.openUncached(getName())) {
             for (int length = VERIFY_BYTES; file != null && length == VERIFY_BYTES; offset += length) {
                 length = read(file, offset, VERIFY_BYTES).length;
             }

@@ -26,6 +26,7 @@ final class PeerFetcher {
     private final @Nullable Endpoint peer;
     private final Counter fetchCounter;
     private Consumer<HistoryMethods.Range> missListener = _ -> {};
+    private Consumer<HistoryMethods.Range> gapListener = _ -> {};
     private long totalHeldBytes;
 
     PeerFetcher(Environment environment, @Nullable Endpoint peer) {
@@ -38,6 +39,14 @@ final class PeerFetcher {
 
     void setMissListener(Consumer<HistoryMethods.Range> listener) {
         missListener = listener;
+    }
+
+    void setGapListener(Consumer<HistoryMethods.Range> listener) {
+        gapListener = listener;
+    }
+
+    void reportGap(HistoryMethods.Range range) {
+        gapListener.accept(range);
     }
 
     <T> void submit(IoQueue queue, StreamReader reader, StreamStore.Task<T> task, Consumer<CallResult<T>> callback) {
@@ -88,6 +97,7 @@ final class PeerFetcher {
                     .toList();
             ranges.forEach(missListener);
             if (peer == null) {
+                ranges.forEach(gapListener);
                 finish(createNotFound(ranges.isEmpty() ? queries.getFirst() : ranges.getFirst()));
                 return;
             }
@@ -99,6 +109,7 @@ final class PeerFetcher {
             for (HistoryMethods.Range range : ranges) {
                 callPeer(peer, HistoryMethods.READ_STREAM, range, bytes -> {
                     if (bytes.length == 0) {
+                        reportGap(range);
                         failure = createNotFound(range);
                     }
                     heldBytes += bytes.length;

@@ -2,7 +2,9 @@ package org.signonce.ledger.history;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.storage.IoQueue;
 
 /**
@@ -19,7 +21,7 @@ public final class StreamAppender {
 
     private final StreamStore store;
     private final StreamId stream;
-    private final IoQueue writes;
+    private final @Nullable IoQueue writes;
 
     private final Map<Long, byte[]> pagesByIndex = new ConcurrentHashMap<>();
     private byte[] lastPage = new byte[PAGE_BYTES];
@@ -29,8 +31,12 @@ public final class StreamAppender {
     /** The bytes before this offset are in the files, and the others in {@link #pagesByIndex}. */
     private volatile long recentStart;
 
-    /** Continues {@code stream} after {@code sizeBytes}, which is the end of a block. */
-    public StreamAppender(StreamStore store, StreamId stream, long sizeBytes, IoQueue writes) {
+    /**
+     * Continues {@code stream} after {@code sizeBytes}, which is the end of a block.
+     *
+     * @param writes null for a private copy, which stays in memory until {@link #evictBefore} and never reaches {@code store}
+     */
+    public StreamAppender(StreamStore store, StreamId stream, long sizeBytes, @Nullable IoQueue writes) {
         this.store = store;
         this.stream = stream;
         this.sizeBytes = sizeBytes;
@@ -38,7 +44,9 @@ public final class StreamAppender {
         flushedBytes = sizeBytes;
         recentStart = sizeBytes;
         pagesByIndex.put(sizeBytes / PAGE_BYTES, lastPage);
-        store.setAppender(stream, this);
+        if (writes != null) {
+            store.setAppender(stream, this);
+        }
     }
 
     public StreamId getStream() {
@@ -47,6 +55,11 @@ public final class StreamAppender {
 
     public long getSizeBytes() {
         return sizeBytes;
+    }
+
+    /** Returns the offset of the oldest byte in memory. */
+    public long getRecentStart() {
+        return recentStart;
     }
 
     public void append(byte[] bytes, int length) {
@@ -75,7 +88,8 @@ public final class StreamAppender {
     /** Runs {@code onDurable} when everything before the last {@link #finishBlock} is durable. */
     public void sync(Runnable onDurable) {
         long offset = flushedBytes;
-        writes.run(() -> store.writeLocal(stream, offset, new byte[0], /* isSynced= */ true), onDurable);
+        Objects.requireNonNull(writes)
+                .run(() -> store.writeLocal(stream, offset, new byte[0], /* isSynced= */ true), onDurable);
     }
 
     /** Returns the longest prefix of the range that is in memory. Any thread may call it. */
@@ -97,7 +111,7 @@ public final class StreamAppender {
     private void flushPage() {
         long start = flushedBytes;
         long end = sizeBytes;
-        if (start == end) {
+        if (start == end || writes == null) {
             return;
         }
         flushedBytes = end;

@@ -35,8 +35,16 @@ public final class StreamReader {
     private final Map<StreamId, TreeMap<Long, byte[]>> fetchedRanges = new HashMap<>();
     private final Map<OpenFile, Optional<DiskFile>> openFiles = new LinkedHashMap<>();
 
+    private boolean readsStagedFiles;
+
     StreamReader(StreamStore store) {
         this.store = store;
+    }
+
+    /** Makes the {@linkplain BlockFile#toStaged staged} files in the data directory the last source. */
+    public StreamReader includeStagedFiles() {
+        readsStagedFiles = true;
+        return this;
     }
 
     /** Returns exactly {@code length} bytes, or throws {@link DataNotLoaded}. */
@@ -130,7 +138,9 @@ public final class StreamReader {
         for (Iterator<Disk> disks = store.getDisks().iterator(); part.length == 0 && disks.hasNext(); ) {
             part = readFile(disks.next(), store.getFile(stream, offset), offset, length);
         }
-        return part;
+        return part.length == 0 && readsStagedFiles
+                ? readFile(store.getLocalDisk(), store.getFile(stream, offset).toStaged(), offset, length)
+                : part;
     }
 
     /** Like {@link BlockFile#read}, for the copy on {@code disk}, which may be missing or unreadable. */

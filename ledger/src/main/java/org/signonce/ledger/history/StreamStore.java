@@ -191,6 +191,16 @@ public final class StreamStore {
         fetcher.setMissListener(listener);
     }
 
+    /** Makes {@code listener} learn of each range whose start neither node could read. */
+    public void setGapListener(Consumer<HistoryMethods.Range> listener) {
+        fetcher.setGapListener(listener);
+    }
+
+    /** Reports a {@code range} that the peer requested and whose start this node cannot read either. */
+    public void reportGap(HistoryMethods.Range range) {
+        fetcher.reportGap(range);
+    }
+
     /**
      * Runs {@code task} on {@code queue}, and fetches from the peer what this node lacks. No error halts the node: the result
      * is {@code NOT_FOUND} if neither node has the data, and otherwise {@code UNAVAILABLE}.

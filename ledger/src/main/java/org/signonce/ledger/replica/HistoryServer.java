@@ -64,6 +64,9 @@ final class HistoryServer {
                     && store.getSetup().isPrimary()
                     && !range.stream().equals(StreamId.LOG)) {
                 store.getLocalDisk().open(SnapshotHead.GAP_MARKER_NAME).close();
+                if (bytes.length == 0) {
+                    environment.execute(() -> store.reportGap(range));
+                }
             }
             return bytes;
         });

@@ -27,7 +27,7 @@ import org.signonce.runtime.storage.IoQueue;
 public final class SnapshotCopier {
     static final String FILE_NAME = SnapshotHead.SNAPSHOT_NAME + SnapshotFile.SUFFIX;
 
-    private static final String COPY_FILE_NAME = SnapshotHead.SNAPSHOT_NAME + ".copy" + SnapshotFile.TEMPORARY_SUFFIX;
+    public static final String COPY_FILE_NAME = SnapshotHead.SNAPSHOT_NAME + ".copy" + SnapshotFile.TEMPORARY_SUFFIX;
 
     /** Keeps a mirror's routine copies below 100 MB/s, so that they do not delay the fsyncs of its log. */
     private static final Duration MIRROR_DELAY = Duration.ofMillis(20);
@@ -56,8 +56,13 @@ public final class SnapshotCopier {
      */
     public void copy(SnapshotHead current, Consumer<CallResult<SnapshotHead>> onFinished) {
         callback = onFinished;
-        copyFile(
-                current, new SnapshotMethods.ReadRequest(environment.getRandom().nextLong(), 0));
+        copyFile(environment.getRandom().nextLong(), 0, () -> verifyCopy(current));
+    }
+
+    /** Writes the peer's snapshot to {@link #COPY_FILE_NAME}, unverified, and leaves this node's own in place. */
+    public void downloadSnapshot(Runnable onDownloaded, Runnable onFailure) {
+        callback = _ -> onFailure.run();
+        copyFile(environment.getRandom().nextLong(), 0, onDownloaded);
     }
 
     /** Returns whether a copy leaves earlier files of a stream to the {@link Archiver}. */
@@ -84,22 +89,21 @@ public final class SnapshotCopier {
         }
     }
 
-    private void copyFile(SnapshotHead current, SnapshotMethods.ReadRequest request) {
+    private void copyFile(long transferId, long startOffset, Runnable onCopied) {
+        var request = new SnapshotMethods.ReadRequest(transferId, startOffset);
         Endpoint peer = Objects.requireNonNull(store.getSetup().peer());
         environment
                 .getNetwork()
                 .call(peer, SnapshotMethods.READ, request, SnapshotMethods.CALL_TIMEOUT, onSuccess(bytes -> {
                     if (bytes.length == 0) {
-                        verifyCopy(current);
+                        onCopied.run();
                         return;
                     }
                     store.submit(
                             queue,
                             _ -> writePiece(request.offset(), bytes),
-                            onSuccess(offset -> environment.schedule(
-                                    pieceDelay,
-                                    () -> copyFile(
-                                            current, new SnapshotMethods.ReadRequest(request.transferId(), offset)))));
+                            onSuccess(offset ->
+                                    environment.schedule(pieceDelay, () -> copyFile(transferId, offset, onCopied))));
                 }));
     }
 

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.history.DiskSpace;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.log.MirroredLog;
@@ -44,6 +45,7 @@ public final class Partition {
     private final PartitionState.Setup setup;
     private final StreamStore store;
     private final HistoryReplica replica;
+    private final DiskSpace diskSpace;
     private final MirroredLog log;
     private final SnapshotStore snapshots;
     private final IoQueue historyWrites;
@@ -52,6 +54,10 @@ public final class Partition {
     private PartitionState state;
     private final List<Consumer<PartitionState.Result>> changeListeners = new ArrayList<>();
     private boolean isServing;
+
+    /** Present during the recovery, in which the log's tail is ahead of the state. */
+    private HistoryReplay.@Nullable Checkpoint recoveryCheckpoint;
+
     private @Nullable String lastLoadError;
 
     public Partition(
@@ -59,7 +65,9 @@ public final class Partition {
             PartitionState.Setup setup,
             StreamStore store,
             HistoryReplica replica,
+            DiskSpace diskSpace,
             long snapshotIntervalBytes) {
+        this.diskSpace = diskSpace;
         this.environment = environment;
         this.setup = setup;
         this.store = store;
@@ -109,6 +117,12 @@ public final class Partition {
 
     StreamStore getStore() {
         return store;
+    }
+
+    HistoryReplay.Checkpoint getCheckpoint() {
+        return recoveryCheckpoint != null
+                ? recoveryCheckpoint
+                : new HistoryReplay.Checkpoint(log.getTail().endPosition(), history.getExtent());
     }
 
     long getHistoryLineage() {
@@ -262,6 +276,8 @@ public final class Partition {
         long committedPosition = selection.committedPosition();
         long uncommittedPosition = selection.uncommittedPosition();
         history = new HistoryFile(store, log, head.extent(), historyWrites);
+        recoveryCheckpoint = new HistoryReplay.Checkpoint(head.getPosition(), head.extent());
+        new GapRepairer(environment, this, snapshots, diskSpace).start();
         PartitionState restored = new PartitionState(setup, history);
         SnapshotStore.Content content = selection.content();
         if (content != null) {
@@ -286,6 +302,7 @@ public final class Partition {
                             // The mirror takes the new history only with a snapshot that is newer than its own.
                             snapshots.requestSave();
                         }
+                        recoveryCheckpoint = null;
                         maybeStartVersion4();
                         isServing = true;
                         onRecovered.run();
@@ -320,6 +337,7 @@ public final class Partition {
                 state.prefetch(command);
                 CommandProgress run = runs.get(appliedCount[0]);
                 state.finishRun(history.runChange(() -> state.applyItems(run)));
+                recoveryCheckpoint = new HistoryReplay.Checkpoint(entry.getNextPosition(), history.getExtent());
                 if (command instanceof Command.CloseBatch && entry.getNextPosition() <= committedPosition) {
                     maybeSaveSnapshot(LogTail.of(entry), Runnable::run);
                 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.BlockFile;
 import org.signonce.ledger.history.HistoryExtent;
 import org.signonce.ledger.history.HistoryMethods;
+import org.signonce.ledger.history.StagedBlocks;
 import org.signonce.ledger.history.StreamId;
 import org.signonce.ledger.history.StreamReader;
 import org.signonce.ledger.history.StreamStore;
@@ -250,7 +251,12 @@ final class SnapshotSelector {
     }
 
     private void select(SnapshotHead head, SnapshotStore.@Nullable Content content) {
-        queue.run(() -> store.getLocalDisk().delete(SnapshotHead.GAP_MARKER_NAME), () -> {});
+        queue.run(
+                () -> {
+                    store.getLocalDisk().delete(SnapshotHead.GAP_MARKER_NAME);
+                    StagedBlocks.deleteFiles(store);
+                },
+                () -> {});
         callback.accept(new Selection(
                 head,
                 content,

@@ -1,6 +1,8 @@
 package org.signonce.ledger.service;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.disk.SnapshotFile;
 import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.SnapshotWriter;
 import org.signonce.runtime.storage.Storage;
@@ -60,6 +63,7 @@ final class SnapshotStore {
     private final Command.Genesis genesis;
     private final long minIntervalBytes;
     private long lastSizeBytes;
+    private long maxSizeBytes;
     private long lastSaveMillis;
     private boolean isSaving;
     private boolean isRequested;
@@ -109,6 +113,11 @@ final class SnapshotStore {
                         || replica.isSnapshotDamaged());
     }
 
+    /** Returns the size of the largest snapshot that this process has read or written. */
+    long getMaxSizeBytes() {
+        return Math.max(maxSizeBytes, lastSizeBytes);
+    }
+
     void requestSave() {
         isRequested = true;
     }
@@ -127,6 +136,7 @@ final class SnapshotStore {
         }
         ByteWriter rest = new ByteWriter();
         state.save(rest);
+        maxSizeBytes = getMaxSizeBytes();
         lastSizeBytes = rest.size();
         precondition.accept(() -> {
             SnapshotWriter writer = storage.beginSnapshot(NAME);
@@ -149,6 +159,15 @@ final class SnapshotStore {
             return null;
         }
         lastSizeBytes = loader.sizeBytes;
+        return loader.getContent();
+    }
+
+    /** Reads another snapshot of this partition from the data directory. Blocks, on any thread. */
+    Content readFile(String fileName) throws IOException {
+        Loader loader = new Loader();
+        if (!SnapshotFile.readChunks(storage.getDisk(), fileName, loader)) {
+            throw new NoSuchFileException(fileName);
+        }
         return loader.getContent();
     }
 

@@ -55,6 +55,10 @@ final class Acquirers {
         return binding == null ? null : binding.acquirer();
     }
 
+    int getAccountCount() {
+        return bindingsByAccount.size();
+    }
+
     /** Returns whether {@code operations} register a new account, and would leave more than {@code maxCount} registered. */
     boolean exceedsAccountLimit(List<SignedOperation> operations, long maxCount) {
         long newCount = operations.stream()

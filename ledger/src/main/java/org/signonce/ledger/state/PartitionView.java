@@ -30,6 +30,8 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /** Read access to a partition's state. It includes commands that are not yet committed, so answers must wait for them. */
 public final class PartitionView {
+    /** The memory of an account whose reversal key no other account has. */
+    public static final int MERCHANT_ACCOUNT_BYTES = 700;
     /** Where the log holds a settled certificate. */
     public record CertificateLocation(long logPosition, int bundleIndex) {}
 
@@ -111,6 +113,10 @@ public final class PartitionView {
 
     public boolean exceedsMerchantLimit(List<SignedOperation> operations, long maxCount) {
         return data.acquirers().exceedsAccountLimit(operations, maxCount);
+    }
+
+    public long estimateMerchantHeapBytes() {
+        return (long) MERCHANT_ACCOUNT_BYTES * data.acquirers().getAccountCount();
     }
 
     public boolean isAcquirerKey(PublicKey key, PublicKey account) {

@@ -3,6 +3,7 @@ package org.signonce.ledger.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -11,6 +12,7 @@ import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.history.HistoryExtent;
 import org.signonce.ledger.history.PointerIndex;
 import org.signonce.ledger.history.StreamAppender;
+import org.signonce.ledger.history.StreamReader;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.MirroredLog;
 import org.signonce.protocol.codec.ByteWriter;
@@ -53,12 +55,17 @@ public final class HistoryFile {
     private long blockingLookupCount;
     private long itemStartBytes;
 
-    public HistoryFile(StreamStore store, MirroredLog log, HistoryExtent extent, IoQueue writes) {
+    /** @param writes null for a history that only {@link #getAppenders} hold */
+    public HistoryFile(StreamStore store, MirroredLog log, HistoryExtent extent, @Nullable IoQueue writes) {
         this.store = store;
         this.log = log;
         lineage = extent.lineage();
         blobs = new StreamAppender(store, extent.getHistoryStream(), extent.historyBytes(), writes);
         keys = new StreamAppender(store, extent.getKeyStream(), extent.keyBytes(), writes);
+    }
+
+    public List<StreamAppender> getAppenders() {
+        return List.of(keys, blobs);
     }
 
     public long getSizeBytes() {
@@ -139,6 +146,11 @@ public final class HistoryFile {
      */
     public <T> T runChange(Supplier<T> change) {
         return run(readSet, /* canRepeat= */ false, change);
+    }
+
+    /** Runs {@code change} off the event loop, for a history that no other thread uses. Every lookup blocks on {@code reader}. */
+    public <T> T runBlocking(StreamReader reader, Supplier<T> change) {
+        return run(createReadSet().attachReader(reader), /* canRepeat= */ true, change);
     }
 
     /** Marks the start of an item of a command. The item can be repeated until it appends. */

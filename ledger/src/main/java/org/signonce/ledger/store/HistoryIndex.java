@@ -129,6 +129,14 @@ public final class HistoryIndex {
         }
     }
 
+    /** Like {@link #forgetIndexed}, for a state that takes no snapshots. */
+    public void rotateGenerations(long indexedKeyBytes) {
+        forgetIndexed(indexedKeyBytes);
+        if (generations.size() < MAX_GENERATION_COUNT) {
+            startGeneration();
+        }
+    }
+
     static long computeKeyHash(int kindId, long word0) {
         return word0 + kindId;
     }
