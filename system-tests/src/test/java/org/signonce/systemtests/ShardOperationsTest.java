@@ -8,6 +8,7 @@ import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -22,6 +23,7 @@ import org.signonce.cluster.Deployment;
 import org.signonce.cluster.Directories;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.admin.OperatorAdmin;
+import org.signonce.cluster.admin.OperatorAnnouncer;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.guarantor.control.admin.OperatorStatus;
 import org.signonce.guarantor.control.admin.OperatorStatus.ShardState;
@@ -181,6 +183,39 @@ class ShardOperationsTest {
                     .isNotEmpty()
                     .doesNotContain(VoteProbe.VOTED);
         }
+    }
+
+    @Test
+    @Order(6)
+    void revokesANodeThatTheRecoveryOmitsBeforeItReopensAShard() throws Exception {
+        load.close();
+        Deployment deployment = cluster.getDeployment();
+        List<NodeSpec> nodes = deployment.listOperatorNodes(OPERATOR);
+        List<NodeSpec> remainingNodes = nodes.subList(0, 3);
+        String nodeList = remainingNodes.stream()
+                .map(node -> node.name() + "=" + node.toEndpoint().toAddress())
+                .collect(Collectors.joining(","));
+        cluster.killNodes(nodes);
+        for (NodeSpec node : remainingNodes) {
+            Directories.deleteRecursively(deployment.getDataDirectory(node));
+            CommandResult.runCommand(
+                            "init",
+                            "--after-total-loss",
+                            "--nodes",
+                            nodeList,
+                            "--config",
+                            deployment.getConfigFile(node))
+                    .requireSuccess();
+            cluster.startNode(node);
+        }
+
+        CLUSTER.runCommand("shard", "reopen", "0").requireSuccess();
+
+        assertThat(new OperatorAnnouncer(admin.getSession()).getRevokedNames())
+                .contains(nodes.getLast().name());
+        assertThat(admin.describeOperator().voters()).hasSize(3);
+        assertThat(Deployment.load(deployment.directory()).listOperatorNodes(OPERATOR))
+                .isEqualTo(remainingNodes);
     }
 
     /** With a timeout of 0 the command gives up as soon as it has started the operation. */

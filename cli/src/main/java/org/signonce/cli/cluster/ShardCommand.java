@@ -113,7 +113,8 @@ public final class ShardCommand {
             name = "reopen",
             description = {
                 "Reopen a closed shard whose records are lost for good.",
-                "This operator then never again votes for the shard's existing locks, only for new ones."
+                "This operator then never again votes for the shard's existing locks, only for new ones.",
+                "After a total loss, it first removes and revokes the nodes that the recovery omits."
             })
     void reopenShard(
             @Mixin OperatorOptions options,
@@ -124,6 +125,13 @@ public final class ShardCommand {
                     boolean membersAreStopped)
             throws IOException, InterruptedException {
         try (OperatorAdmin admin = options.connect()) {
+            List<String> omittedNodes = admin.listNodesOmittedByRecovery(shard.key);
+            if (!omittedNodes.isEmpty()) {
+                var _ = options.lockDeployment();
+                options.output.printProgress(
+                        "Removing and revoking %s, which the recovered shard map omits".formatted(omittedNodes));
+                new NodeProvisioner(options, admin).removeNodes(omittedNodes);
+            }
             printOperation(options, admin.reopenShard(shard.key, membersAreStopped));
         }
     }

@@ -133,6 +133,31 @@ public final class OperatorAdmin implements AutoCloseable {
     }
 
     /**
+     * If a recovery from a total loss has closed the shard, waits for the voters of the new map, and returns the names of the
+     * directory's nodes that this map omits. Their disks may still hold the previous map and its shards.
+     */
+    public List<String> listNodesOmittedByRecovery(long key) throws InterruptedException {
+        if (!getShard(describeOperator(), key).members().isEmpty()) {
+            return List.of();
+        }
+        OperatorStatus status = waitForStatus(
+                "the nodes to become voters of the shard map",
+                current -> current.voters().size()
+                        >= Math.min(
+                                VoterPolicy.VOTER_COUNT,
+                                current.nodes().stream()
+                                        .filter(node -> !node.draining())
+                                        .count()));
+        // The leader of the previous map may have given the second answer.
+        return getShard(status, key).members().isEmpty()
+                ? session.deployment.listOperatorNodes(organization).stream()
+                        .map(NodeSpec::name)
+                        .filter(name -> status.findNode(name).isEmpty())
+                        .toList()
+                : List.of();
+    }
+
+    /**
      * Reopens a closed shard without its records, for locks that do not exist yet.
      *
      * @param membersAreStopped the caller's assurance that unreachable members have ended, and are not just cut off
