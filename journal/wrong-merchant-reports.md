@@ -11,7 +11,7 @@ An independent tester (a model) compared reports and events with the requests th
 | `next_release_time` was too early after a key rotation | An extended reserve moves one batch at a time | The extension's end is reported | `ReturnBalanceTest` |
 | A refund of 0.2.0 had an invented ID | Its hash has no note, like an SDK's number | Before rules version 3, a nonce beyond 2^48 is omitted, even if an SDK chose it | None; checked on a cluster of 0.2.0 |
 
-A failed tap whose coins were released still has no `returned` event. A release names coins and no payment, so that needs a new ledger entry.
+A failed tap whose coins were released [had no `returned` event](released-tap-had-no-event.md).
 An event outside the export was considered and not built: the feed would no longer equal the export, against which auditors check it, and a late certificate of the voided spend would repeat the event.
 
 A refund through a gateway of 0.2.0 on an upgraded ledger still shows its hash. That gateway sends the same bytes as for an SDK's refund with that number, and stores no text, so nothing can tell the two apart.

@@ -7,11 +7,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.ledger.Decision;
@@ -19,6 +22,8 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
+import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
@@ -49,6 +54,43 @@ class LedgerReleaseTest {
 
         assertThat(submitRelease(statements)).isEqualTo(Outcome.APPLIED);
         assertReturned(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void releasedTapHasOneReturnedEvent(boolean isVoidedFirst, boolean isNamed) {
+        List<Statement> statements = isNamed ? signStatements(first.id(), 0, 1, 2, 3, 4) : denials;
+        if (isVoidedFirst) {
+            voidSpend(first, merchant);
+        } else {
+            submitRelease(statements);
+        }
+        assertThat(listReturnedSpends()).isEmpty();
+
+        for (int count = 0; count < 2; count++) {
+            ledger.restartAll();
+            if (isVoidedFirst) {
+                submitRelease(statements);
+            } else {
+                voidSpend(first, merchant);
+            }
+            assertThat(listReturnedSpends()).containsExactly(first.spend());
+        }
+
+        assertThat(ledger.submit(ledger.certify(first)).outcome()).isEqualTo(Outcome.CLAIM_VOIDED);
+        assertThat(listReturnedSpends()).containsExactly(first.spend());
+        assertReturned(100);
+    }
+
+    @Test
+    void tapWithAnUnreleasedCoinHasNoReturnedEvent() {
+        voidSpend(ledger.createSpend(lock, 60, 41, merchant), merchant);
+        voidSpend(first, merchant);
+        ledger.submit(ledger.certify(ledger.createSpend(lock, 40, 20, merchant)));
+
+        submitRelease(denials);
+
+        assertThat(listReturnedSpends()).isEmpty();
     }
 
     @Test
@@ -263,6 +305,14 @@ class LedgerReleaseTest {
         Endpoint primary = ledger.getPrimary(ledger.getPartition(lock)).getEndpoint();
         return ledger.call(callback ->
                 ledger.clientEnvironment.getNetwork().call(primary, method, request, Duration.ofSeconds(10), callback));
+    }
+
+    private List<Spend> listReturnedSpends() {
+        var query = new PaymentFeedQuery(
+                merchant.getPublicKey(), PaymentEvent.Kind.RETURNED, PaymentEvent.Position.createStartOfBatch(0), 10);
+        return callPartition(LedgerMethods.READ_PAYMENT_FEED, query).events().stream()
+                .map(PaymentEvent::spend)
+                .toList();
     }
 
     private void assertReturned(long expectedAmount) {

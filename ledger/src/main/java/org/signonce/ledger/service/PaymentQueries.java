@@ -96,7 +96,20 @@ final class PaymentQueries {
                 query::matchesEvent,
                 query.start(),
                 query.limit());
-        runQuery(feedLoader, (sources, end) -> readFeedPage(sources, feed, end), reply);
+        runQuery(
+                feedLoader,
+                (sources, end) -> readFeedPage(sources, feed, end),
+                CallResult.forwardFailure(reply, page -> feedLoader.query(() -> removeRepetitions(page), reply)));
+    }
+
+    private CallResult<PaymentFeedPage> removeRepetitions(PaymentFeedPage page) {
+        List<PaymentEvent> events = new ArrayList<>();
+        DataNotLoaded.forEach(page.events(), event -> {
+            if (!partition.getState().getReleasedTaps().isRepetition(event)) {
+                events.add(event);
+            }
+        });
+        return new CallResult.Success<>(new PaymentFeedPage(events, page.next(), page.hasMore()));
     }
 
     void readTransfers(TransferQuery query, Consumer<CallResult<TransferPage>> reply) {

@@ -18,6 +18,7 @@ import org.signonce.ledger.history.DiskSpace;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.store.ReadSet;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -347,9 +348,33 @@ public final class SubmissionService {
                         "the ledger registers no more merchants until its operator raises max_merchant_accounts="
                                 + maxMerchantAccounts));
             case Command.RunOperations operations ->
-                operationService.runOperations(operations, submission.isFromAcquirer(), readSet, callback);
+                operationService.runOperations(
+                        operations,
+                        submission.isFromAcquirer(),
+                        readSet,
+                        recordReturnsBefore(command, readSet, callback));
+            case Command.ReleaseCoins _ ->
+                partition.loadAndExecute(command, readSet, recordReturnsBefore(command, readSet, callback));
             default -> partition.loadAndExecute(command, readSet, callback);
         }
+    }
+
+    /** A crash between the two commands sends no receipt, so the submission is repeated. */
+    private Consumer<CallResult<List<Decision>>> recordReturnsBefore(
+            Command command, ReadSet readSet, Consumer<CallResult<List<Decision>>> callback) {
+        return CallResult.forwardFailure(
+                callback,
+                decisions -> partition.compute(
+                        readSet,
+                        () -> {
+                            List<Spend> taps =
+                                    partition.getState().getReleasedTaps().listUnrecorded(command);
+                            if (!taps.isEmpty()) {
+                                partition.execute(new Command.RecordReturns(taps));
+                            }
+                            return decisions;
+                        },
+                        callback));
     }
 
     /** Until then, the log stays readable by the first release. */

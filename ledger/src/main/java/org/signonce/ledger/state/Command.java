@@ -48,6 +48,7 @@ public sealed interface Command extends Encodable {
             case ReleaseCoins.TAG -> new ReleaseCoins(CoinRelease.LIST_CODEC.read(reader));
             case RecordRefusals.TAG -> new RecordRefusals(SnapshotParts.readAll(reader, Refusal::readFrom));
             case VoidOversizedSpend.TAG -> new VoidOversizedSpend(Spend.readFrom(reader));
+            case RecordReturns.TAG -> new RecordReturns(SnapshotParts.readAll(reader, Spend::readFrom));
             case RunReclaims.TAG -> new RunReclaims();
             case CloseBatch.TAG -> new CloseBatch(reader.readVarint(), reader.readVarint());
             case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
@@ -402,6 +403,16 @@ public sealed interface Command extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeList(refusals);
+        }
+    }
+
+    /** Adds a {@code returned} event for each of the {@link ReleasedTaps}. */
+    record RecordReturns(List<Spend> taps) implements Control {
+        private static final int TAG = 34;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeList(taps);
         }
     }
 

@@ -22,6 +22,9 @@ public record ExportBlock(int entryBytes, long logPosition, byte[] data) impleme
     /** The position of the genesis command, which has no entries. */
     static final long INLINE = 0;
 
+    /** No command has this position. Such a block has no entries, and its data lists the {@link ReleasedTaps} that have an event. */
+    static final long RETURNED_TAPS = 1;
+
     static ExportBlock readFrom(ByteReader reader) {
         return new ExportBlock(
                 SnapshotParts.readInt(reader), reader.readVarint(), reader.readBytes("data", Integer.MAX_VALUE));
@@ -29,6 +32,9 @@ public record ExportBlock(int entryBytes, long logPosition, byte[] data) impleme
 
     /** Appends the entries to {@code output}. It touches no partition state, so any thread may call it. */
     public void expand(NetworkId networkId, LongFunction<byte[]> commandReader, ByteWriter output) {
+        if (logPosition == RETURNED_TAPS) {
+            return;
+        }
         if (logPosition == INLINE) {
             output.writeRaw(data);
             return;

@@ -8,6 +8,7 @@ import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -143,6 +144,11 @@ final class OpenBatch {
         if (pendingEntries.size() > 0) {
             flushBlock(logPosition, outcomeIds);
         }
+    }
+
+    void addReturnedTaps(List<Spend> taps) {
+        flushEntries();
+        flushBlock(ExportBlock.RETURNED_TAPS, new ByteWriter().writeList(taps).toByteArray());
     }
 
     /** Records a change that the caller has applied to a local account. */

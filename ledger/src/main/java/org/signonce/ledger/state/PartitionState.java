@@ -88,6 +88,10 @@ public final class PartitionState {
         return refusals;
     }
 
+    public ReleasedTaps getReleasedTaps() {
+        return new ReleasedTaps(data);
+    }
+
     public Rules getRules() {
         return data.rules();
     }
@@ -268,6 +272,7 @@ public final class PartitionState {
             case Command.Genesis genesis -> initialize(genesis);
             case Command.RecordRefusals record ->
                 refusals.recordRefusals(record, data.batch().getHeight());
+            case Command.RecordReturns(List<Spend> taps) -> getReleasedTaps().recordReturns(taps);
             case Command.RunReclaims _ -> data.reclaims().runStep();
             case Command.CloseBatch close -> closeBatch(close);
             case Command.ApplyCredits page -> applyCredits(page, logPosition);

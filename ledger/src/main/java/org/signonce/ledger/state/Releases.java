@@ -102,15 +102,18 @@ final class Releases {
         return ranges;
     }
 
-    private Set<Hash> findVoidedIds(CoinRelease release) {
-        List<Hash> namedIds = release.statements().stream()
+    static List<Hash> listNamedIds(CoinRelease release) {
+        return release.statements().stream()
                 .flatMap(statement -> statement.entries().stream())
                 .map(Statement.Entry::spendId)
                 .filter(spendId -> !spendId.equals(Statement.RELEASED))
                 .distinct()
                 .toList();
+    }
+
+    private Set<Hash> findVoidedIds(CoinRelease release) {
         Set<Hash> voidedIds = new HashSet<>();
-        DataNotLoaded.forEach(namedIds, spendId -> {
+        DataNotLoaded.forEach(listNamedIds(release), spendId -> {
             SpendAnnotation annotation = spends.findAnnotation(spendId);
             if (annotation != null && annotation.reversal != null) {
                 voidedIds.add(spendId);

@@ -39,6 +39,7 @@ final class Reversals {
     private final OpenBatch batch;
     private final BatchArchive archive;
     private final Rules rules;
+    private final ReleasedTaps releasedTaps;
 
     Reversals(NetworkId networkId, PartitionData data) {
         this.networkId = networkId;
@@ -50,6 +51,7 @@ final class Reversals {
         batch = data.batch();
         archive = data.archive();
         rules = data.rules();
+        releasedTaps = new ReleasedTaps(data);
     }
 
     static boolean isToOwnLock(Spend spend) {
@@ -90,6 +92,9 @@ final class Reversals {
         }
         if (certificate != null && annotation.isClaimed()) {
             cancelClaim(spend, certificate, annotation);
+        }
+        if (certificate == null && spend.isMerchantPayment() && batch.isVersion4()) {
+            releasedTaps.addVoidedTap(spend);
         }
         return recordReversal(spend, annotation, paidAmount > 0 ? Outcome.REFUND_DUE : Outcome.VOIDED, refundAmount);
     }

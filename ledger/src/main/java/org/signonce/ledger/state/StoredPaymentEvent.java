@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.BlockLocation;
 import org.signonce.ledger.store.HistorySource;
+import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -30,6 +31,18 @@ public record StoredPaymentEvent(
         List<StoredPaymentEvent> events = new ArrayList<>();
         if (block.logPosition() == ExportBlock.INLINE) {
             block.visitInlineEntries(networkId, entry -> addRepayment(entry, location, events));
+        } else if (block.logPosition() == ExportBlock.RETURNED_TAPS) {
+            for (Spend tap : SnapshotParts.readAll(new ByteReader(networkId, block.data()), Spend::readFrom)) {
+                var event = new PaymentEvent(
+                        location.getPosition(events.size()),
+                        PaymentEvent.Kind.RETURNED,
+                        tap.amount(),
+                        MemberSet.EMPTY,
+                        null,
+                        false,
+                        tap);
+                events.add(new StoredPaymentEvent(event, null));
+            }
         } else if (includesCertificates && block.data().length > 0) {
             var command = (Command.SettleCertificates)
                     Command.CODEC.decode(networkId, source.readCommand(block.logPosition()));

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,9 @@ public final class HistoryIndex {
         SPEND_ANNOTATION(3),
         NOTE(20),
         ACCOUNT_WITH_NOTES(21),
+        VOIDED_TAP(22),
+        VOIDED_INPUT(23),
+        RETURNED_TAP(24),
         EVIDENCE(4),
         REFUND(5),
         CERTIFIED_LOCK(6);
@@ -79,6 +81,13 @@ public final class HistoryIndex {
 
     public <T> @Nullable T find(Kind kind, Hash key, Function<ByteReader, T> valueReader) {
         return find(kind, key.word0(), key::equals, valueReader);
+    }
+
+    /** Returns the current value of {@code key} and those that it has replaced, newest first. */
+    public <T> List<T> listValues(Kind kind, Hash key, int maxCount, Function<ByteReader, T> valueReader) {
+        return findValues(kind, key.word0(), key::equals, maxCount).stream()
+                .map(valueReader)
+                .toList();
     }
 
     /** Returns the value of the first of {@code keys} that has one. */
@@ -143,44 +152,52 @@ public final class HistoryIndex {
 
     private <T> @Nullable T find(
             Kind kind, long word0, Predicate<Hash> keyFilter, Function<ByteReader, T> valueReader) {
+        List<ByteReader> values = findValues(kind, word0, keyFilter, 1);
+        return values.isEmpty() ? null : valueReader.apply(values.getFirst());
+    }
+
+    private List<ByteReader> findValues(Kind kind, long word0, Predicate<Hash> keyFilter, int maxCount) {
         long keyHash = computeKeyHash(kind.id, word0);
         Predicate<ByteReader> hasKey = reader -> {
             reader.readVarint();
             return reader.readByte() == kind.id && keyFilter.test(Hash.readFrom(reader));
         };
+        List<ByteReader> values = new ArrayList<>();
         for (Generation generation : generations) {
             long pointer = generation.pointersByHash().get(mixHash(keyHash));
-            while (pointer != HistoryFile.NULL_POINTER) {
+            while (pointer != HistoryFile.NULL_POINTER && values.size() < maxCount) {
                 ByteReader reader = new ByteReader(networkId, history.read(pointer));
                 pointer = generation.previousPointers().get(pointer);
                 if (hasKey.test(reader)) {
-                    return valueReader.apply(reader);
+                    values.add(reader);
                 }
             }
         }
         HistoryExtent indexed = generations.getLast().start();
-        return indexed.keyBytes() == 0
-                ? null
-                : history.lookUp(source -> findIndexed(source, indexed, keyHash, hasKey))
-                        .map(valueReader)
-                        .orElse(null);
+        int remainingCount = maxCount - values.size();
+        if (remainingCount > 0 && indexed.keyBytes() > 0) {
+            values.addAll(history.lookUp(source -> findIndexed(source, indexed, keyHash, hasKey, remainingCount)));
+        }
+        return values;
     }
 
-    private Optional<ByteReader> findIndexed(
-            HistorySource source, HistoryExtent indexed, long keyHash, Predicate<ByteReader> hasKey) {
+    private List<ByteReader> findIndexed(
+            HistorySource source, HistoryExtent indexed, long keyHash, Predicate<ByteReader> hasKey, int maxCount) {
+        List<ByteReader> values = new ArrayList<>();
         long maxPointer = indexed.historyBytes();
-        while (true) {
+        while (values.size() < maxCount) {
             long pointer =
                     source.findPointer(new PointerQuery(indexed.lineage(), indexed.keyBytes(), keyHash, maxPointer));
             if (pointer == HistoryFile.NULL_POINTER) {
-                return Optional.empty();
+                break;
             }
             ByteReader reader = new ByteReader(networkId, source.readBlob(pointer));
             if (hasKey.test(reader)) {
-                return Optional.of(reader);
+                values.add(reader);
             }
             maxPointer = pointer - 1;
         }
+        return values;
     }
 
     private long mixHash(long keyHash) {

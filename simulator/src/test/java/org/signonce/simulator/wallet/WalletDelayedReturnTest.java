@@ -1,7 +1,6 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -69,7 +68,7 @@ class WalletDelayedReturnTest {
     }
 
     @Test
-    void tapWhoseCoinsWereReleasedHasNoReturnedEvent() {
+    void tapWhoseCoinsWereReleasedHasAReturnedEvent() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         Spend spend = device.signUnusedPayment(300).spend();
@@ -84,9 +83,7 @@ class WalletDelayedReturnTest {
                 .findPayments(PaymentQuery.parseId(null, spend.id().toString()), callback));
         List<PaymentEvent> events = found.getOrThrow().getFirst().events();
 
-        expectFailure(
-                "a failed tap whose coins were released has no returned event",
-                () -> assertThat(events).map(PaymentEvent::kind).contains(PaymentEvent.Kind.RETURNED));
+        assertThat(events).map(PaymentEvent::kind).contains(PaymentEvent.Kind.RETURNED);
     }
 
     /** A release needs only the spend's ID, which the operators report. */

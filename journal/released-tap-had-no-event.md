@@ -1,0 +1,18 @@
+# A failed tap whose coins were released had no `returned` event
+
+**Found by** an independent tester (a model).
+
+**Symptom.** The shopper had the money back, but the merchant's events ended with `reversed`.
+
+**Cause.** The event stood for the voided spend's certificate. A release names coins and no payment, and then no certificate comes.
+
+**Fix.** Under rules version 4, the history lists each tap that is voided without a certificate, by its ID and by its locks. After a reversal or a release, and before its receipt, the primary looks for
+such taps whose coins are all released, and logs a command that adds their events. Its block has no batch entry, so headers and exports are unchanged. If a certificate still arrives, the feed omits its second event.
+
+**Rejected.** A batch entry would stop the auditors of earlier releases at an unknown tag. A list in memory would miss a release that follows a restart.
+
+**Cost.** About 300 B of history and two keys for each voided tap (calculated), and a new log command. A release makes up to 32 more lookups.
+
+**Not covered.** Taps that were voided before the upgrade. A tap that no operator has seen, if 32 later taps of its lock are voided before its release: the search is bounded, because it delays the partition's other submissions.
+
+**Tests.** `LedgerReleaseTest.releasedTapHasOneReturnedEvent`, `WalletDelayedReturnTest`.
