@@ -44,3 +44,8 @@ An operator that grew under an earlier release is protected only once its leader
 A further tester got a second vote from a recovered first node that was restored beside two spares, while no witness had the growth report. One peer's answer sufficed, and a spare's log names no
 voters. The node now waits until fewer than three of its peers are silent. A recovery with three absent nodes therefore needs `--nodes`.
 `ShardMapConsensusTest.firstNodeOfARecoveryDoesNotLeadWhileAllOtherVotersMayBeSilent` shows it.
+
+That rule assumed that the other voters are among the recovery's nodes. The next tester made two new nodes voters with `node add` while two listed ones were late, and got a second vote.
+The commands now keep the assumption true: until the listed nodes are the voters, `shard reopen`, `node add`, `node replace` and `node remove` wait. So a map that ever had an open shard
+is in the logs of three listed peers, or of all if there are fewer. Counting the announced nodes instead was rejected, because the lost machines are among them and would block the recovery.
+The cost: a recovery whose listed machine never starts must be repeated with other `--nodes`. `ShardOperationsTest.revokesANodeThatTheRecoveryOmitsBeforeItReopensAShard` shows it.

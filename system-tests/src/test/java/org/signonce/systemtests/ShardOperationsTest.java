@@ -192,11 +192,29 @@ class ShardOperationsTest {
         Deployment deployment = cluster.getDeployment();
         List<NodeSpec> nodes = deployment.listOperatorNodes(OPERATOR);
         List<NodeSpec> remainingNodes = nodes.subList(0, 3);
-        String nodeList = remainingNodes.stream()
+        recoverOperator(nodes, nodes.subList(0, 2));
+        admin.waitForStatus("two voters", status -> status.voters().size() == 2);
+        assertThat(CLUSTER.runCommand("node", "add", "--timeout", 5).stderr()).contains("to become voters");
+        assertThat(CLUSTER.runCommand("shard", "reopen", "0", "--timeout", 5).stderr())
+                .contains("to become voters");
+
+        recoverOperator(remainingNodes, remainingNodes);
+        CLUSTER.runCommand("shard", "reopen", "0").requireSuccess();
+
+        assertThat(new OperatorAnnouncer(admin.getSession()).getRevokedNames())
+                .contains(nodes.getLast().name());
+        assertThat(admin.describeOperator().voters()).hasSize(3);
+        assertThat(Deployment.load(deployment.directory()).listOperatorNodes(OPERATOR))
+                .isEqualTo(remainingNodes);
+    }
+
+    private void recoverOperator(List<NodeSpec> listedNodes, List<NodeSpec> startedNodes) throws Exception {
+        Deployment deployment = cluster.getDeployment();
+        String nodeList = listedNodes.stream()
                 .map(node -> node.name() + "=" + node.toEndpoint().toAddress())
                 .collect(Collectors.joining(","));
-        cluster.killNodes(nodes);
-        for (NodeSpec node : remainingNodes) {
+        cluster.killNodes(deployment.listOperatorNodes(OPERATOR));
+        for (NodeSpec node : startedNodes) {
             Directories.deleteRecursively(deployment.getDataDirectory(node));
             CommandResult.runCommand(
                             "init",
@@ -208,14 +226,6 @@ class ShardOperationsTest {
                     .requireSuccess();
             cluster.startNode(node);
         }
-
-        CLUSTER.runCommand("shard", "reopen", "0").requireSuccess();
-
-        assertThat(new OperatorAnnouncer(admin.getSession()).getRevokedNames())
-                .contains(nodes.getLast().name());
-        assertThat(admin.describeOperator().voters()).hasSize(3);
-        assertThat(Deployment.load(deployment.directory()).listOperatorNodes(OPERATOR))
-                .isEqualTo(remainingNodes);
     }
 
     /** With a timeout of 0 the command gives up as soon as it has started the operation. */

@@ -183,7 +183,8 @@ public final class CertificateCommand {
         OperatorStatus status = findStatus(options, deployment);
         try (AdminSession session = options.openSession()) {
             List<CertificateAdmin.NodeCertificate> nodes = new CertificateAdmin(session).listCertificates();
-            guard.requireRemainingQuorum(name, nodes, status);
+            guard.requireRemainingQuorum(
+                    name, nodes, status, other -> session.hasShardMapLog(deployment.getNode(other)));
             var announcer = new OperatorAnnouncer(session);
             if (nodes.stream()
                     .anyMatch(node ->

@@ -75,7 +75,7 @@ public final class NodeCommand {
                             .formatted(name, deployment.getNode(name).host(), name, host));
         }
         try (OperatorAdmin admin = options.connect()) {
-            admin.describeOperator();
+            admin.waitForRecoveredVoters();
             var provisioner = new NodeProvisioner(options, admin);
             RetryRecord.runOnce(
                     options.getDirectory(), Arrays.asList("node add", operator, host), options.output, retry -> {

@@ -48,7 +48,7 @@ final class ReplaceNodesCommand implements Callable<Integer> {
                     String[] oldNames = retry.findValue("old_nodes", String[].class)
                             .orElseGet(() -> resolveNames(deployment, operator));
                     try (OperatorAdmin admin = options.connect()) {
-                        admin.describeOperator();
+                        admin.waitForRecoveredVoters();
                         replaceNodes(admin, retry, List.of(retry.storeIfAbsent("old_nodes", String[].class, oldNames)));
                     }
                 });

@@ -29,9 +29,13 @@ final class RevocationGuard {
      * Throws unless the operator continues without the node {@code name}.
      *
      * @param status null if the shard map has no leader
+     * @param hasMapLog whether a running node holds the log of the shard map; one with a new disk does not, and is no voter
      */
     void requireRemainingQuorum(
-            String name, List<CertificateAdmin.NodeCertificate> nodes, @Nullable OperatorStatus status) {
+            String name,
+            List<CertificateAdmin.NodeCertificate> nodes,
+            @Nullable OperatorStatus status,
+            Predicate<String> hasMapLog) {
         if (acceptsTotalLoss || nodes.stream().anyMatch(node -> node.node().equals(name) && node.isRevoked())) {
             return;
         }
@@ -43,13 +47,14 @@ final class RevocationGuard {
         String loss = status != null
                 ? describeMissingQuorum(status, name, unrevokedNames)
                 : unrevokedNames.size() < Math.max(2, nodes.size() - 1)
+                                || !runningNames.stream().allMatch(hasMapLog)
                         ? "the shard map has no leader, and may need this node for its majority"
                         : null;
         if (loss != null) {
             throw new CommandException(
                     ExitCode.REFUSED,
                     "too_few_nodes",
-                    ("nothing was revoked, because the operator would lose its records for good: %s. First run 'signonce node replace' for each"
+                    ("nothing was revoked, because the operator would lose its records for good: %s. First start the stopped nodes, and run 'signonce node replace' for each"
                                     + " revoked node, or wait about 30 s until a spare node has replaced it")
                             .formatted(shortage == null ? loss : shortage + "; " + loss));
         }

@@ -14,6 +14,7 @@ import org.signonce.protocol.KeyRange;
 /** Revokes the first of five nodes, whose names are the digits 0 to 4. */
 class RevocationGuardTest {
     private final RevocationGuard guard = new RevocationGuard();
+    private final List<String> nodesWithoutLog = new ArrayList<>();
 
     @Test
     void permitsOneVoterOfFour() {
@@ -49,13 +50,21 @@ class RevocationGuardTest {
         checkRevocation(states, null);
     }
 
+    @Test
+    void refusesWithoutALeaderBesideARunningNodeWithANewDiskEvenWithForce() {
+        guard.isForced = true;
+        nodesWithoutLog.add("2");
+        assertThatThrownBy(() -> checkRevocation("current unreachable current current", null))
+                .hasMessageContaining("would lose its records for good");
+    }
+
     private void checkRevocation(String states, @Nullable OperatorStatus status) {
         List<CertificateAdmin.NodeCertificate> nodes = new ArrayList<>();
         for (String state : states.split(" ", -1)) {
             nodes.add(new CertificateAdmin.NodeCertificate(
                     String.valueOf(nodes.size()), state, "", state.equals("unreachable") ? "timeout" : null));
         }
-        guard.requireRemainingQuorum("0", nodes, status);
+        guard.requireRemainingQuorum("0", nodes, status, name -> !nodesWithoutLog.contains(name));
     }
 
     private static OperatorStatus createStatus(String voters, String members, ShardState state) {

@@ -9,7 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.OrganizationDirectory;
+import org.signonce.guarantor.control.ratis.SoleVoterCheck;
+import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -109,6 +112,13 @@ public final class AdminSession implements AutoCloseable {
             lastProgress = line;
             progress.accept(line);
         }
+    }
+
+    /** Returns false if the guarantor's log of the shard map names no voters, or if it does not answer. */
+    public boolean hasShardMapLog(NodeSpec node) {
+        return callNode(node.toEndpoint(), SoleVoterCheck.COUNT_VOTERS, Empty.INSTANCE)
+                        instanceof CallResult.Success<Long>(Long voterCount)
+                && voterCount > 0;
     }
 
     @Override

@@ -133,22 +133,25 @@ public final class OperatorAdmin implements AutoCloseable {
     }
 
     /**
-     * If a recovery from a total loss has closed the shard, waits for the voters of the new map, and returns the names of the
-     * directory's nodes that this map omits. Their disks may still hold the previous map and its shards.
+     * Like {@link #describeOperator}, but waits until the nodes that a recovery from a total loss lists are the voters. The first
+     * of them asks only those nodes whether its disk is an old copy.
+     */
+    public OperatorStatus waitForRecoveredVoters() throws InterruptedException {
+        return waitForStatus(
+                "the recovered nodes to become voters (start them, or repeat 'init --after-total-loss' with other --nodes)",
+                status -> status.shards().stream()
+                                .anyMatch(shard -> !shard.members().isEmpty())
+                        || status.voters().size()
+                                >= Math.min(
+                                        VoterPolicy.VOTER_COUNT, status.nodes().size()));
+    }
+
+    /**
+     * If a recovery from a total loss has closed the shard, returns the names of the directory's nodes that the new map omits.
+     * Their disks may still hold the previous map and its shards.
      */
     public List<String> listNodesOmittedByRecovery(long key) throws InterruptedException {
-        if (!getShard(describeOperator(), key).members().isEmpty()) {
-            return List.of();
-        }
-        OperatorStatus status = waitForStatus(
-                "the nodes to become voters of the shard map",
-                current -> current.voters().size()
-                        >= Math.min(
-                                VoterPolicy.VOTER_COUNT,
-                                current.nodes().stream()
-                                        .filter(node -> !node.draining())
-                                        .count()));
-        // The leader of the previous map may have given the second answer.
+        OperatorStatus status = waitForRecoveredVoters();
         return getShard(status, key).members().isEmpty()
                 ? session.deployment.listOperatorNodes(organization).stream()
                         .map(NodeSpec::name)
@@ -228,6 +231,7 @@ public final class OperatorAdmin implements AutoCloseable {
 
     /** Removes a drained node from the shard map. */
     public void removeNode(String nodeId) throws InterruptedException {
+        waitForRecoveredVoters();
         updateNode(new NodeRequest(NodeRequest.Action.REMOVE, nodeId, null));
     }
 

@@ -26,9 +26,9 @@ import org.signonce.runtime.rpc.Endpoint;
  * the node reads the announcement elsewhere, and asks each node in it how many voters its log names. It also asks
  * for the report of a {@link GrowthReporter}.
  */
-final class SoleVoterCheck {
+public final class SoleVoterCheck {
     /** Returns the number of voters in the node's Raft log. */
-    static final Method<Empty, Long> COUNT_VOTERS = new Method<>(
+    public static final Method<Empty, Long> COUNT_VOTERS = new Method<>(
             205,
             "shard_map.count_voters",
             Access.SAME_ORGANIZATION,
