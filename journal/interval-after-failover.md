@@ -1,22 +1,24 @@
-# A failover can cost an operator its statement about a failed tap
+# A failover or a settled spend cost an operator its statement about a failed tap
 
-**Found by** `simulator/run network` with the seeds 7340645 and 7341812 on 0.3.0: a failed tap's coins stayed locked at 5-of-7.
+**Found by** `simulator/run network` with the seeds 7340645 and 7341812 on 0.3.0: a failed tap's coins stayed locked at 5-of-7. A stricter monitor then failed 5 of 700 seeds with 2k-n below 3.
 
-**Cause.** A primary logged the spend and failed before it voted. Its successor recorded `RELEASED` for the same coins. The union of both replicas is an
-interval, which no statement lists. Two colluders withheld their statements, so at most four remained and the coins waited for the fallback time.
-The [guarantees](../docs/guarantees.md#money-that-waits) allow that: more than n-k operators held an interval or withheld. The monitor did not know this case.
+**Cause.** A union turned any two overlapping records into one interval, which no statement lists. If n-k other operators gave none either, the coins waited for the fallback time.
 
-**Not fixed.** The operator cannot tell which of the two it signed. These options were considered, and none was built:
+- A primary logged a spend and failed before it voted, and its successor recorded `RELEASED` for the same coins. Two `RELEASED` records with different bounds merged the same way.
+- The spend feed added a settled spend that overlapped a part of a record, and the record's other coins joined the interval.
 
-| Option | Result |
+**Fix.** The union works coin by coin, and a record can be *blocked*: it names its spend in statements and gets no vote. A spend and `RELEASED` give a blocked record of the spend.
+That is true whichever of the two was signed: it denies only other spends, and no vote can contradict the earlier statement. Only coins with two spends, or with an interval, become an interval.
+
+The cause of a reversed spend's refusal is now replicated as `RELEASED`, which erases no spend ID on a backup. A `conflict` never names the refused spend itself, because gateways take a name as proof that the spend had no vote.
+
+| Rejected | Why |
 |---|---|
-| Keep `RELEASED` | It may deny a vote that was sent, which convicts an honest operator |
-| Keep the spend | Its completion gets a vote that an earlier statement may deny |
-| Keep a record that names the spend in statements and never votes | Safe, but it is a new state in the replicated format, which older nodes of the shard cannot hold during an upgrade |
+| Keep `RELEASED` | A restored disk can hold a release that was never signed, while the spend has had a vote. The statement would convict an honest operator |
+| Keep the spend, with or without a reversal mark | Its completion gets a vote that an earlier statement denies |
+| Cut the record in two, so that its bounds match no input | It needs no new format, but a record of one coin cannot be cut |
 
-**Tests.** `LockStateTest.unionOfASpendAndAReleaseStillDeniesOtherSpends` is expected to fail. `RecordMonitor` now counts, for each coin, the operators that cannot
-deny its spends. It accepts an interval only in a run with faults, and only if two of the operator's nodes were asked for different records there. The first version asked only for the same lock, which a tester showed to be weaker than its predecessor.
+**Cost.** A lock with a blocked record has a new encoding, only in the page format of 0.4.0. An older node copies such a record as an interval. Replication is unchanged.
 
-**A second source.** The stricter monitor failed 5 of 700 seeds, all with 2k-n below 3. There the spend feed merges a settled spend with a record that it partly overlaps, and
-the record's other coins join the interval. The guarantees allow that too, and the monitor accepts exactly that case. Marking the record, as a release does, would keep its statement, but
-its completion would then get a vote for settled coins. `ReleasedRecordsTest` is expected to fail.
+**Tests.** `RecordUnionTest` compares random unions with their definition for each coin. `RecordTableDifferentialTest` adds unsigned records to any node. `LockStateTest`, `DivergentReleaseTest`, `ReleasedRecordsTest` and
+`StatementServiceTest` have the single cases. The simulation's monitors accept no interval as a reason for locked coins.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.RecordPage;
 import org.signonce.protocol.api.guarantor.RecordedRange;
 import org.signonce.protocol.codec.ByteReader;
@@ -18,10 +19,13 @@ import org.signonce.protocol.crypto.Hash;
 
 /**
  * The recorded ranges of one lock: exact records, which name their spend so that a retry gets a vote, and coalesced
- * intervals, which refuse every spend. All ranges are disjoint. When a union meets two overlapping ranges that are not
- * the same record, both become an interval, so neither spend gets a vote again.
+ * intervals, which refuse every spend. All ranges are disjoint. A record states that no other spend has had a vote for its
+ * coins, or will get one.
  *
- * <p>A reversal mark is one bit of an exact record. It merges by OR and is dropped when the record becomes an interval.
+ * <p>A record's status only rises, from open over marked (its spend is reversed) to blocked. A blocked record refuses its
+ * own spend too, but statements still list it. A union works coin by coin: coins for which it meets two spends, or an
+ * interval, become an interval, and the other coins of those records stay in blocked records. A spend and {@link
+ * Statement#RELEASED} give a blocked record of the spend, which is true whichever of the two the operator has signed.
  *
  * <p>No operation ever shrinks the covered set. Record times and the ledger's spent ranges decide only which spend IDs
  * are forgotten and which gaps close, so wrong ones can cost a spend its vote but cannot cause a second signature.
@@ -41,15 +45,19 @@ public final class LockState {
     private static final int START = 0;
     private static final int END = 1;
     private static final int TIME = 2;
-    private static final int MARK = 3;
+    private static final int STATUS = 3;
     private static final int SPEND_ID = 4;
     private static final int STRIDE = 8;
 
+    private static final int OPEN = 0;
+    private static final int MARKED = 1;
+    private static final int BLOCKED = 2;
+
     /**
-     * In the encoded record count, selects the format in which the lowest bit of each time is the record's mark. A decoder
-     * that lacks this format rejects the count.
+     * The encoded record count includes this once for each low bit of the record times that holds the status: none if all
+     * records are open, and two if any is blocked. A decoder that lacks the format rejects the count.
      */
-    private static final int MARKED_FORMAT_FLAG = 2 * MAX_EXACT_RECORDS;
+    private static final int STATUS_FORMAT_UNIT = 2 * MAX_EXACT_RECORDS;
 
     /** A test of the coins {@code [start, end)}. */
     @FunctionalInterface
@@ -66,10 +74,12 @@ public final class LockState {
     /** A lower bound on the record times. */
     private long oldestSeconds = Long.MAX_VALUE;
 
-    /** Returns whether {@code [start, end)} overlaps anything but the record of the same spend. */
+    /** Returns whether {@code [start, end)} overlaps anything but an unblocked record of the same spend. */
     public boolean conflictsWith(long start, long end, Hash spendId) {
         int index = findFirstEndingAfter(start);
-        return overlapsRecord(index, end) ? !isSameRecord(index, start, end, spendId) : intervals.overlaps(start, end);
+        return overlapsRecord(index, end)
+                ? !isSameRecord(index, start, end, spendId) || get(index, STATUS) == BLOCKED
+                : intervals.overlaps(start, end);
     }
 
     /** Returns the ID of a recorded spend that overlaps {@code [start, end)}, or null if none is known. */
@@ -81,7 +91,7 @@ public final class LockState {
     /** Returns whether {@code [start, end)} is the marked record of {@code spendId}. */
     boolean isMarked(long start, long end, Hash spendId) {
         int index = findRecord(start, end, spendId);
-        return index >= 0 && get(index, MARK) == 1;
+        return index >= 0 && get(index, STATUS) == MARKED;
     }
 
     /** Returns the lowest {@code maxCount} of the records and intervals that overlap {@code [start, end)}. */
@@ -167,28 +177,32 @@ public final class LockState {
         oldestSeconds = Long.MAX_VALUE;
     }
 
-    /** Adds a record by union and returns whether the state changed. */
+    /** Adds an open record by union and returns whether the state changed. */
     boolean addRecord(long start, long end, Hash spendId, long timeSeconds) {
+        return addRecord(start, end, spendId, timeSeconds, OPEN);
+    }
+
+    private boolean addRecord(long start, long end, Hash spendId, long timeSeconds, long status) {
         int index = findFirstEndingAfter(start);
-        if (overlapsRecord(index, end)) {
-            return !isSameRecord(index, start, end, spendId) && addInterval(start, end);
+        if (!overlapsRecord(index, end) && !intervals.overlaps(start, end)) {
+            insertRecord(index, start, end, spendId, timeSeconds, status);
+            coveredAmount += end - start;
+            return true;
         }
-        if (intervals.overlaps(start, end)) {
-            return addInterval(start, end);
+        if (overlapsRecord(index, end) && isSameRecord(index, start, end, spendId)) {
+            return raiseStatus(index, status);
         }
-        insertRecord(index, start, end, spendId, timeSeconds);
-        coveredAmount += end - start;
+        if (containsRecord(start, end, spendId, status)) {
+            return false;
+        }
+        mergeOverlappingRecord(start, end, spendId, timeSeconds);
         return true;
     }
 
     /** Marks the exact record, if it exists, and returns whether the state changed. */
     boolean markRecord(long start, long end, Hash spendId) {
         int index = findRecord(start, end, spendId);
-        if (index < 0 || get(index, MARK) == 1) {
-            return false;
-        }
-        records[index * STRIDE + MARK] = 1;
-        return true;
+        return index >= 0 && raiseStatus(index, MARKED);
     }
 
     /** Adds all of {@code other} by union and returns whether the state changed. */
@@ -199,14 +213,16 @@ public final class LockState {
         }
         for (int index = 0; index < other.recordCount; index++) {
             changed |= addRecord(
-                    other.get(index, START), other.get(index, END), other.getSpendId(index), other.get(index, TIME));
-            changed |= other.get(index, MARK) == 1
-                    && markRecord(other.get(index, START), other.get(index, END), other.getSpendId(index));
+                    other.get(index, START),
+                    other.get(index, END),
+                    other.getSpendId(index),
+                    other.get(index, TIME),
+                    other.get(index, STATUS));
         }
         return changed;
     }
 
-    /** Returns whether this state has each record of {@code other} with its mark, or an interval over it, and each interval. */
+    /** Returns whether this state permits no vote and no entry of a statement that {@code other} rules out. */
     boolean containsAll(LockState other) {
         for (int index = 0; index < other.getIntervalCount(); index++) {
             if (!intervals.contains(other.intervals.getStart(index), other.intervals.getEnd(index))) {
@@ -214,14 +230,26 @@ public final class LockState {
             }
         }
         for (int index = 0; index < other.recordCount; index++) {
-            long start = other.get(index, START);
-            long end = other.get(index, END);
-            int ownIndex = findRecord(start, end, other.getSpendId(index));
-            if (ownIndex < 0 ? !intervals.contains(start, end) : get(ownIndex, MARK) < other.get(index, MARK)) {
+            if (!containsRecord(
+                    other.get(index, START),
+                    other.get(index, END),
+                    other.getSpendId(index),
+                    other.get(index, STATUS))) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Turns the blocked records into intervals, and returns whether there were any. */
+    boolean coalesceBlockedRecords() {
+        return getMaxStatus() == BLOCKED
+                && coalesceRecords(
+                        IntStream.range(0, recordCount)
+                                .filter(index -> get(index, STATUS) == BLOCKED)
+                                .collect(BitSet::new, BitSet::set, BitSet::or),
+                        IntervalSet.EMPTY,
+                        (_, _) -> true);
     }
 
     /** Absorbs every record and gap below the highest interval, and returns whether the state changed. */
@@ -278,20 +306,17 @@ public final class LockState {
     }
 
     void write(ByteWriter writer) {
-        int markBitCount = 0;
-        for (int index = 0; index < recordCount; index++) {
-            markBitCount |= (int) get(index, MARK);
-        }
+        int statusBitCount = Long.SIZE - Long.numberOfLeadingZeros(getMaxStatus());
         writer.writeVarint(coveredAmount)
                 .write(intervals)
-                .writeVarint(recordCount | (markBitCount * MARKED_FORMAT_FLAG));
+                .writeVarint(recordCount + (long) statusBitCount * STATUS_FORMAT_UNIT);
         writer.writeVarint(recordCount == 0 ? 0 : oldestSeconds);
         long previousEnd = 0;
         for (int index = 0; index < recordCount; index++) {
             writer.writeVarint(get(index, START) - previousEnd);
             previousEnd = get(index, END);
             writer.writeVarint(previousEnd - get(index, START));
-            writer.writeVarint(((get(index, TIME) - oldestSeconds) << markBitCount) | get(index, MARK));
+            writer.writeVarint(((get(index, TIME) - oldestSeconds) << statusBitCount) | get(index, STATUS));
             for (int word = SPEND_ID; word < STRIDE; word++) {
                 writer.writeLong(get(index, word));
             }
@@ -311,9 +336,9 @@ public final class LockState {
     void read(ByteReader reader) {
         coveredAmount = reader.readVarint();
         intervals = IntervalSet.readFrom(reader);
-        int flaggedCount = reader.readBoundedInt("record count", MARKED_FORMAT_FLAG | MAX_EXACT_RECORDS);
-        int markBitCount = flaggedCount / MARKED_FORMAT_FLAG;
-        recordCount = flaggedCount % MARKED_FORMAT_FLAG;
+        int flaggedCount = reader.readBoundedInt("record count", 2 * STATUS_FORMAT_UNIT + MAX_EXACT_RECORDS);
+        int statusBitCount = flaggedCount / STATUS_FORMAT_UNIT;
+        recordCount = flaggedCount % STATUS_FORMAT_UNIT;
         ensureCapacity(recordCount);
         long baseSeconds = reader.readVarint();
         oldestSeconds = recordCount == 0 ? Long.MAX_VALUE : baseSeconds;
@@ -322,36 +347,116 @@ public final class LockState {
             records[base + START] = previousEnd + reader.readVarint();
             previousEnd = records[base + START] + reader.readVarint();
             records[base + END] = previousEnd;
-            long timeAndMark = reader.readVarint();
-            records[base + TIME] = baseSeconds + (timeAndMark >>> markBitCount);
-            records[base + MARK] = timeAndMark & markBitCount;
+            long timeAndStatus = reader.readVarint();
+            records[base + TIME] = baseSeconds + (timeAndStatus >>> statusBitCount);
+            records[base + STATUS] = timeAndStatus & ((1L << statusBitCount) - 1);
             for (int word = SPEND_ID; word < STRIDE; word++) {
                 records[base + word] = reader.readLong();
             }
         }
     }
 
-    /** Adds an interval, which absorbs every record that it overlaps. */
+    private boolean containsRecord(long start, long end, Hash spendId, long status) {
+        long containedAmount = intervals.getOverlapLength(start, end);
+        for (int index = findFirstEndingAfter(start); overlapsRecord(index, end); index++) {
+            boolean isBlocked = get(index, STATUS) == BLOCKED;
+            boolean hasSameId = getSpendId(index).equals(spendId);
+            if (isSameRecord(index, start, end, spendId)) {
+                return get(index, STATUS) >= status;
+            }
+            if (spendId.equals(Statement.RELEASED) ? hasSameId || isBlocked : hasSameId && isBlocked) {
+                containedAmount += Math.min(end, get(index, END)) - Math.max(start, get(index, START));
+            }
+        }
+        return containedAmount == end - start;
+    }
+
+    /** Rebuilds the coins {@code [start, end)} in one pass, because one record can overlap thousands. */
+    private void mergeOverlappingRecord(long start, long end, Hash spendId, long timeSeconds) {
+        splitRecord(start);
+        splitRecord(end);
+        LockState merged = new LockState();
+        BitSet conflictIndexes = new BitSet();
+        int startIndex = findFirstEndingAfter(start);
+        int endIndex = startIndex;
+        long offset = start;
+        for (RecordedRange recorded : listRanges(start, end, recordCount)) {
+            merged.appendBlockedRecord(offset, recorded.start(), spendId, timeSeconds);
+            offset = recorded.end();
+            Hash recordedId = recorded.spendId();
+            if (recordedId != null) {
+                Hash mergedId = recordedId.equals(Statement.RELEASED) ? spendId : recordedId;
+                conflictIndexes.set(
+                        startIndex + merged.recordCount,
+                        !spendId.equals(Statement.RELEASED) && !spendId.equals(mergedId));
+                merged.appendBlockedRecord(recorded.start(), offset, mergedId, get(endIndex++, TIME));
+            }
+        }
+        merged.appendBlockedRecord(offset, end, spendId, timeSeconds);
+        moveRecords(endIndex, startIndex + merged.recordCount);
+        System.arraycopy(merged.records, 0, records, startIndex * STRIDE, merged.recordCount * STRIDE);
+        oldestSeconds = Math.min(oldestSeconds, timeSeconds);
+        coalesceRecords(conflictIndexes, IntervalSet.EMPTY, (_, _) -> true);
+    }
+
+    /** Appends a record above all others, unless {@code [start, end)} is empty. */
+    private void appendBlockedRecord(long start, long end, Hash spendId, long timeSeconds) {
+        if (start < end) {
+            insertRecord(recordCount, start, end, spendId, timeSeconds, getBlockedStatus(spendId));
+        }
+    }
+
+    /** Divides the record that has coins on both sides of {@code offset}, if any, into two blocked records. */
+    private void splitRecord(long offset) {
+        int index = findFirstEndingAfter(offset);
+        if (overlapsRecord(index, offset)) {
+            Hash spendId = getSpendId(index);
+            insertRecord(index + 1, offset, get(index, END), spendId, get(index, TIME), getBlockedStatus(spendId));
+            records[index * STRIDE + END] = offset;
+            raiseStatus(index, getBlockedStatus(spendId));
+        }
+    }
+
+    /** No spend has the ID {@code RELEASED}, so such a record refuses all without the status. */
+    private static int getBlockedStatus(Hash spendId) {
+        return spendId.equals(Statement.RELEASED) ? OPEN : BLOCKED;
+    }
+
+    private boolean raiseStatus(int index, long status) {
+        if (status <= get(index, STATUS)) {
+            return false;
+        }
+        records[index * STRIDE + STATUS] = status;
+        return true;
+    }
+
+    private long getMaxStatus() {
+        long status = OPEN;
+        for (int index = 0; index < recordCount; index++) {
+            status = Math.max(status, get(index, STATUS));
+        }
+        return status;
+    }
+
+    /** Adds an interval, which absorbs the records and parts of records within it. */
     private boolean addInterval(long start, long end) {
         if (intervals.contains(start, end)) {
             return false;
         }
+        splitRecord(start);
+        splitRecord(end);
         intervals = intervals.add(start, end);
-        int startIndex = findFirstEndingAfter(start);
-        int endIndex = startIndex;
-        while (overlapsRecord(endIndex, end)) {
-            intervals = intervals.add(get(endIndex, START), get(endIndex, END));
-            endIndex++;
-        }
-        System.arraycopy(records, endIndex * STRIDE, records, startIndex * STRIDE, (recordCount - endIndex) * STRIDE);
-        recordCount -= endIndex - startIndex;
+        moveRecords(findFirstEndingAfter(end), findFirstEndingAfter(start));
         updateCoveredAmount();
         return true;
     }
 
-    /** Merges the intervals and the eligible ones of the {@code oldCount} oldest records in one pass over both. */
     private boolean coalesceOldest(int oldCount, IntervalSet spentRanges, RangePredicate isForced) {
-        BitSet oldIndexes = findOldestRecords(oldCount);
+        return coalesceRecords(findOldestRecords(oldCount), spentRanges, isForced);
+    }
+
+    /** Merges the intervals and the eligible records among {@code candidateIndexes} in one pass over both. */
+    private boolean coalesceRecords(BitSet candidateIndexes, IntervalSet spentRanges, RangePredicate isForced) {
         LongArrayList bounds = new LongArrayList();
         int intervalIndex = 0;
         int keptCount = 0;
@@ -366,7 +471,7 @@ public final class LockState {
                         keptEnd,
                         spentRanges);
             }
-            if (oldIndexes.get(index)
+            if (candidateIndexes.get(index)
                     && (isForced.test(start, get(index, END)) || spentRanges.contains(start, get(index, END)))) {
                 appendInterval(bounds, start, get(index, END), keptEnd, spentRanges);
             } else if (index < recordCount) {
@@ -414,19 +519,25 @@ public final class LockState {
         }
     }
 
-    private void insertRecord(int index, long start, long end, Hash spendId, long timeSeconds) {
-        ensureCapacity(recordCount + 1);
+    /** Moves the records from {@code sourceIndex} on to {@code targetIndex}, which removes records or makes room for some. */
+    private void moveRecords(int sourceIndex, int targetIndex) {
+        int movedCount = recordCount - sourceIndex;
+        recordCount = targetIndex + movedCount;
+        ensureCapacity(recordCount);
+        System.arraycopy(records, sourceIndex * STRIDE, records, targetIndex * STRIDE, movedCount * STRIDE);
+    }
+
+    private void insertRecord(int index, long start, long end, Hash spendId, long timeSeconds, long status) {
+        moveRecords(index, index + 1);
         int base = index * STRIDE;
-        System.arraycopy(records, base, records, base + STRIDE, (recordCount - index) * STRIDE);
         records[base + START] = start;
         records[base + END] = end;
         records[base + TIME] = timeSeconds;
-        records[base + MARK] = 0;
+        records[base + STATUS] = status;
         records[base + SPEND_ID] = spendId.word0();
         records[base + SPEND_ID + 1] = spendId.word1();
         records[base + SPEND_ID + 2] = spendId.word2();
         records[base + SPEND_ID + 3] = spendId.word3();
-        recordCount++;
         oldestSeconds = Math.min(oldestSeconds, timeSeconds);
     }
 

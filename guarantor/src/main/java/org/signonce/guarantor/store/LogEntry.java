@@ -85,7 +85,7 @@ public sealed interface LogEntry extends Encodable {
     /** The encoded states of some locks. */
     record Locks(long floorMillis, int lockCount, byte[] content) implements Page {
         private static final int TAG = 7;
-        /** The tag of the same encoding before 0.4.0. Such a page needs {@link PageRepair}. */
+        /** The tag before 0.4.0, whose encoding lacks blocked records. Such a page needs {@link PageRepair}. */
         private static final int UNREPAIRED_TAG = 2;
 
         @Override

@@ -1,5 +1,6 @@
 package org.signonce.guarantor.store;
 
+import java.util.function.Predicate;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.NetworkId;
 
@@ -13,6 +14,16 @@ public final class PageRepair {
 
     /** Returns {@code page} with the highest interval of each lock extended down to coin 0. */
     public static LogEntry.Page repairPage(NetworkId networkId, LogEntry.Page page) {
+        return rewriteLocks(networkId, page, LockState::extendHighestIntervalToZero);
+    }
+
+    /** Returns {@code page} in the format before 0.4.0, which has intervals instead of blocked records. */
+    public static LogEntry.Page downgradePage(NetworkId networkId, LogEntry.Page page) {
+        return rewriteLocks(networkId, page, LockState::coalesceBlockedRecords);
+    }
+
+    /** Applies {@code change}, which returns whether it changed its argument, to each lock of {@code page}. */
+    private static LogEntry.Page rewriteLocks(NetworkId networkId, LogEntry.Page page, Predicate<LockState> change) {
         if (!(page instanceof LogEntry.Locks locks)) {
             return page;
         }
@@ -20,7 +31,7 @@ public final class PageRepair {
         ByteWriter value = new ByteWriter();
         LockState state = new LockState();
         for (PageLock lock : PageLock.listLocks(networkId, locks)) {
-            if (lock.readState(networkId, state).extendHighestIntervalToZero()) {
+            if (change.test(lock.readState(networkId, state))) {
                 state.write(value.reset());
                 content.write(new PageLock(
                         lock.key(),

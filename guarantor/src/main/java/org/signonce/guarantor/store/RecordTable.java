@@ -13,6 +13,7 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.RecordedRange;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
@@ -90,8 +91,8 @@ public final class RecordTable {
     }
 
     /**
-     * Returns a record with which any table refuses {@code spend}: the exact record of a conflicting spend, or one coin of
-     * an interval under an ID that no spend has. Returns null if nothing conflicts with {@code spend}.
+     * Returns a record with which any table refuses {@code spend}: the record of a conflicting spend, or else one coin as
+     * {@code RELEASED}, which blocks a record and erases no spend ID. Returns null if nothing conflicts with {@code spend}.
      */
     public @Nullable SpendRecord findRefusingRecord(SpendRecord spend) {
         for (SpendRecord.Range range : spend.ranges()) {
@@ -100,11 +101,11 @@ public final class RecordTable {
                 RecordedRange first = state.listRecords(range.start(), range.end(), 1)
                         .records()
                         .getFirst();
-                Hash spendId = first.spendId();
-                long start = spendId == null ? Math.max(first.start(), range.start()) : first.start();
-                long end = spendId == null ? start + 1 : first.end();
+                Hash otherId = spend.spendId().equals(first.spendId()) ? null : first.spendId();
+                long start = otherId == null ? Math.max(first.start(), range.start()) : first.start();
+                long end = otherId == null ? start + 1 : first.end();
                 return new SpendRecord(
-                        spendId == null ? Hash.ZERO : spendId,
+                        otherId == null ? Statement.RELEASED : otherId,
                         List.of(new SpendRecord.Range(range.lock(), range.fallbackTimeMillis(), start, end)));
             }
         }

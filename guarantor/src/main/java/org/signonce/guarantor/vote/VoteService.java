@@ -335,9 +335,11 @@ public final class VoteService {
         for (SpendRecord.Range range : spend.ranges()) {
             LockState state = store.getTable().findConflictingLock(range, spend.spendId());
             if (state != null) {
-                // The zero ID stands for forgotten spends, which may include this one.
+                // Naming a spend claims that this one had no vote. The zero ID stands for forgotten spends.
                 Hash otherId = state.findOverlappingSpend(range.start(), range.end());
-                return new VoteRefusal(index, RefusalCode.CONFLICT, Hash.ZERO.equals(otherId) ? null : otherId);
+                boolean mayHaveVoted =
+                        Hash.ZERO.equals(otherId) || spend.spendId().equals(otherId);
+                return new VoteRefusal(index, RefusalCode.CONFLICT, mayHaveVoted ? null : otherId);
             }
         }
         return null;

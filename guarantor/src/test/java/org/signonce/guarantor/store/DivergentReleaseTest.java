@@ -1,7 +1,6 @@
 package org.signonce.guarantor.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,8 +20,6 @@ class DivergentReleaseTest {
         table.addSpend(new SpendRecord(new Hash(5, 6, 7, 8), List.of(range)), 1);
 
         List<Statement.Entry> entries = ReleasedRecords.listEntries(table, range);
-        expectFailure(
-                "an operator whose members' records differ states nothing about those coins",
-                () -> assertThat(entries).isNotEmpty());
+        assertThat(entries).isNotEmpty();
     }
 }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.codec.ByteReader;
@@ -183,8 +182,6 @@ class LockStateTest {
         state.addAll(successor);
 
         assertThat(state.conflictsWith(0, 100, Hash.createRandom(random))).isTrue();
-        ExpectedFailure.expectFailure(
-                "replicas with different records merge into an interval, which no statement lists",
-                () -> assertThat(state.findOverlappingSpend(0, 100)).isNotNull());
+        assertThat(state.findOverlappingSpend(0, 100)).isNotNull();
     }
 }

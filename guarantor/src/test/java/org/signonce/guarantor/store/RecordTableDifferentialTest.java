@@ -22,7 +22,8 @@ import org.signonce.protocol.crypto.Hash;
 
 /**
  * Compares the tables of three nodes with a map from each signed coin to its spend, through random votes, marks,
- * statements, settlements, closures, checkpoints, restarts, splits, merges and moves.
+ * statements, settlements, closures, checkpoints, restarts, splits, merges and moves. A second test adds records that nobody
+ * has signed, as interrupted writes and the spend feed do.
  */
 class RecordTableDifferentialTest {
     private static final long FALLBACK_TIME_MILLIS = 1L << 40;
@@ -36,6 +37,7 @@ class RecordTableDifferentialTest {
 
     private static final class ExpectedLock {
         final Map<Long, Hash> spendIdsByCoin = new HashMap<>();
+        final Set<Long> votedCoins = new HashSet<>();
         final List<SpendRecord> signedSpends = new ArrayList<>();
         LockKey key;
         long number;
@@ -49,6 +51,7 @@ class RecordTableDifferentialTest {
     private SplittableRandom random;
     private int largeThreshold;
     private int pageBytes;
+    private boolean addsUnsignedRecords;
     private long nowSeconds = 1_000_000;
 
     static LongStream listSeeds() {
@@ -80,8 +83,26 @@ class RecordTableDifferentialTest {
         checkPrimaries();
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void contradictsNoSignatureAfterUnionsWithUnsignedRecords(long seed) {
+        addsUnsignedRecords = true;
+        keepsEverySignedCoin(seed);
+    }
+
+    private void addUnsignedRecord(ExpectedLock lock) {
+        long start = random.nextBoolean() ? lock.nextOffset : random.nextLong(lock.nextOffset + 1);
+        SpendRecord.Range range = createRange(lock, start, random.nextInt(1, random.nextInt(10) == 0 ? 10_000 : 10));
+        Hash spendId = random.nextBoolean() ? Statement.RELEASED : Hash.createRandom(random);
+        chooseElement(nodes)
+                .write(new LogEntry.Spends(0, nowSeconds, List.of(new SpendRecord(spendId, List.of(range)))));
+    }
+
     private void changeLock() {
         ExpectedLock lock = chooseElement(locks);
+        if (addsUnsignedRecords) {
+            addUnsignedRecord(lock);
+        }
         int choice = random.nextInt(100);
         if (choice < 45) {
             requestVotes(lock);
@@ -144,7 +165,9 @@ class RecordTableDifferentialTest {
         for (SpendRecord spend : table.isClosed(lock.number) ? List.<SpendRecord>of() : disjointSpends) {
             SpendRecord.Range range = spend.ranges().getFirst();
             if (table.findConflictingLock(range, spend.spendId()) != null) {
-                assertThat(range.start()).as("start of a refused range").isLessThan(lock.nextOffset);
+                assertThat(addsUnsignedRecords || range.start() < lock.nextOffset)
+                        .as("a refused range has a cause")
+                        .isTrue();
             } else if (spend.isMarked()) {
                 markedSpendIds.add(spend.spendId());
                 votedSpends.add(spend);
@@ -152,7 +175,7 @@ class RecordTableDifferentialTest {
                 votedSpends.add(spend);
             }
         }
-        signSpends(lock, votedSpends);
+        signSpends(lock, votedSpends, /* isVote= */ true);
     }
 
     private void requestStatement(ExpectedLock lock) {
@@ -163,18 +186,23 @@ class RecordTableDifferentialTest {
                     lock,
                     ReleasedRecords.listEntries(table, range).stream()
                             .map(entry -> ReleasedRecords.createRecord(range, entry, false))
-                            .toList());
+                            .toList(),
+                    /* isVote= */ false);
         }
     }
 
-    private void signSpends(ExpectedLock lock, List<SpendRecord> spends) {
+    private void signSpends(ExpectedLock lock, List<SpendRecord> spends, boolean isVote) {
         getPrimary(lock).write(new LogEntry.Spends(0, nowSeconds, spends));
         for (SpendRecord spend : spends) {
             SpendRecord.Range range = spend.ranges().getFirst();
             for (long coin = range.start(); coin < range.end(); coin++) {
-                if (!lock.spendIdsByCoin
-                        .computeIfAbsent(coin, _ -> spend.spendId())
-                        .equals(spend.spendId())) {
+                // The zero ID stands for different IDs. Two statements may differ, if the coin never has a vote.
+                Hash signedId = lock.spendIdsByCoin.merge(
+                        coin, spend.spendId(), (first, second) -> first.equals(second) ? first : Hash.ZERO);
+                if (isVote) {
+                    lock.votedCoins.add(coin);
+                }
+                if (signedId.equals(Hash.ZERO) && (!addsUnsignedRecords || lock.votedCoins.contains(coin))) {
                     throw new AssertionError("coin %d of %s is signed twice".formatted(coin, lock.key));
                 }
             }
@@ -246,6 +274,15 @@ class RecordTableDifferentialTest {
             return false;
         }
         SpendRecord.Range range = spend.ranges().getFirst();
+        if (addsUnsignedRecords) {
+            return LongStream.range(range.start(), range.end()).allMatch(coin -> {
+                Hash recordedId = state.findOverlappingSpend(coin, coin + 1);
+                return state.conflictsWith(coin, coin + 1, Hash.ZERO)
+                        && (recordedId == null
+                                || recordedId.equals(spend.spendId())
+                                || spend.spendId().equals(Statement.RELEASED));
+            });
+        }
         if (state.findOverlappingSpend(range.start(), range.end()) == null) {
             return LongStream.range(range.start(), range.end())
                     .allMatch(coin -> state.conflictsWith(coin, coin + 1, spend.spendId()));

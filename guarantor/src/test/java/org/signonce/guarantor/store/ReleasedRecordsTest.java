@@ -1,10 +1,10 @@
 package org.signonce.guarantor.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 
@@ -23,10 +23,10 @@ class ReleasedRecordsTest {
         ReleasedRecords.createConsumedRecords(table, createRange(90, 120), SETTLED_SPEND_ID, /* usesMarkBit= */ true)
                 .forEach(record -> table.addSpend(record, 1_001));
 
-        expectFailure(
-                "a settled spend turns a partly overlapped record into an interval",
-                () -> assertThat(ReleasedRecords.listEntries(table, createRange(0, 90)))
-                        .isNotEmpty());
+        assertThat(ReleasedRecords.listEntries(table, createRange(0, 90)))
+                .containsExactly(new Statement.Entry(0, 90, FAILED_SPEND_ID));
+        assertThat(table.findConflictingLock(createRange(0, 100), FAILED_SPEND_ID))
+                .isNotNull();
     }
 
     private static SpendRecord.Range createRange(long start, long end) {

@@ -112,13 +112,7 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
     /** Requires that each device shows every coin, and can use all coins except those that may be stranded. */
     private @Nullable String describeWalletMismatch(Shopper shopper) {
         long funds = blockingLedger.sumFunds(shopper.getKey());
-        List<LockStatus> locks = blockingLedger.listLocks(shopper.getKey());
-        long unstatedCount = countBlockedCoins(shopper, locks, _ -> false);
-        long heldCount = countBlockedCoins(shopper, locks, spendId -> !ledger.isReversed(spendId)) - unstatedCount;
-        long allowedAmount =
-                testbed.scenario.settings().lockLifetimeMillis() < NetworkScenario.LONG_LOCK_LIFETIME_MILLIS
-                        ? 0
-                        : unstatedCount + Math.min(getStrandingAllowance(shopper), heldCount);
+        long allowedAmount = Math.min(getStrandingAllowance(shopper), countBlockedCoins(shopper));
         List<Balance> balances = shopper.listBalances();
         shopper.refreshWallets();
         long strandedAmount = 0;
@@ -140,28 +134,30 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
     }
 
     /** Returns how many unspent coins of {@code shopper} no release can return. */
-    private long countBlockedCoins(Shopper shopper, List<LockStatus> locks, Predicate<Hash> blocksRelease) {
+    private long countBlockedCoins(Shopper shopper) {
         List<Input> signedRanges = votes.listRequestedSpends().stream()
                 .filter(spend -> spend.owner().equals(shopper.getKey()))
                 .flatMap(spend -> spend.inputs().stream())
                 .toList();
         long count = 0;
-        for (LockStatus status : locks) {
+        for (LockStatus status : blockingLedger.listLocks(shopper.getKey())) {
             Hash lockId = status.lock().computeId(testbed.networkId);
             int committeeId = status.lock().committeeId();
             count += testbed.scenario.operators().hasHonestQuorum(committeeId)
                     ? LongStream.of(ReturnMonitor.listUnspentCoins(status, lockId, signedRanges))
-                            .filter(coin -> votes.records.isBlocked(committeeId, lockId, coin, blocksRelease))
+                            .filter(coin -> votes.records.isBlocked(
+                                    committeeId, lockId, coin, spendId -> !ledger.isReversed(spendId)))
                             .count()
                     : status.getUnspentAmount();
         }
         return count;
     }
 
-    /** Returns how many coins unvoided spends may still hold at the end of the run. */
+    /** Returns how many coins may still wait for their fallback time at the end of the run. */
     private long getStrandingAllowance(Shopper shopper) {
         NetworkScenario scenario = testbed.scenario;
-        if (shopper.mustRecoverEveryCoin()) {
+        if (shopper.mustRecoverEveryCoin()
+                || scenario.settings().lockLifetimeMillis() < NetworkScenario.LONG_LOCK_LIFETIME_MILLIS) {
             return 0;
         }
         if (!scenario.operators().hasHonestQuorum(0)) {

@@ -169,7 +169,6 @@ final class ReceiptMonitor {
             DecidedSpend earlier = decidedSpends.putIfAbsent(spend.id(), decided);
             if (earlier == null) {
                 checkFirstDecision(decided);
-                votes.records.addDecidedSpend(spend);
                 certificates
                         .get(index)
                         .votes()

@@ -15,7 +15,6 @@ import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
@@ -98,12 +97,6 @@ final class VoteMonitor {
     }
 
     private void observeStatements(Message message) {
-        if (message.isRequest() && !message.source().host().equals(RequestFuzzer.HOST)) {
-            Endpoint node = message.destination();
-            message.decodeRequest(GuarantorMethods.REQUEST_STATEMENTS)
-                    .forEach(request -> records.addRequest(
-                            getOperator(node), node.host(), request.listRanges(), Statement.RELEASED));
-        }
         for (StatementAnswer answer :
                 message.findResponse(GuarantorMethods.REQUEST_STATEMENTS).orElse(List.of())) {
             if (answer instanceof StatementAnswer.Stated stated) {
@@ -121,7 +114,7 @@ final class VoteMonitor {
         }
         if (message.isRequest()) {
             if (!message.source().host().equals(RequestFuzzer.HOST)) {
-                recordRequests(message.destination(), decodePayments(message));
+                recordRequests(decodePayments(message));
             }
             return;
         }
@@ -143,11 +136,10 @@ final class VoteMonitor {
         return testbed.directory.findOperator(node.organization()).orElseThrow().key();
     }
 
-    private void recordRequests(Endpoint node, List<Payment> payments) {
+    private void recordRequests(List<Payment> payments) {
         for (Payment payment : payments) {
             firstRequests.computeIfAbsent(
                     payment.id(), _ -> new Request(payment.spend(), testbed.simulation.getNowNanos()));
-            records.addVoteRequest(getOperator(node), node.host(), payment.spend());
         }
     }
 

@@ -25,10 +25,13 @@ class RecordQueryTest extends OperatorFixture {
         simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(getRecords(List.of(
-                        new Input(lock.id(), 120, 181), new Input(lock.id(), 150, 150), new Input(Hash.ZERO, 0, 1))))
+                        new Input(lock.id(), 70, 231), new Input(lock.id(), 150, 150), new Input(Hash.ZERO, 0, 1))))
                 .containsExactly(
                         new RecordPage(
-                                List.of(new RecordedRange(0, 150, null), new RecordedRange(300, 350, later.id())),
+                                List.of(
+                                        new RecordedRange(50, 100, null),
+                                        new RecordedRange(100, 150, conflictingPayment.id()),
+                                        new RecordedRange(300, 350, later.id())),
                                 false),
                         new RecordPage(List.of(), false),
                         new RecordPage(List.of(), false));

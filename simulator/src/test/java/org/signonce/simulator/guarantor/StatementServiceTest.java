@@ -14,15 +14,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.guarantor.member.LockPageRequest;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.reconfiguration.ReconfigurationPlan;
 import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
+import org.signonce.guarantor.store.RecordTable;
+import org.signonce.guarantor.store.ScanCursor;
+import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.RecordedRange;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.StatementAnswer;
@@ -70,7 +76,51 @@ class StatementServiceTest extends OperatorFixture {
         operator.settlePayment(conflictingPayment);
         simulation.runFor(Duration.ofSeconds(2));
 
-        assertThat(requestEntries(order)).containsExactly(createReleasedEntry(150, 300));
+        assertThat(requestEntries(order))
+                .containsExactly(
+                        new Statement.Entry(0, 50, payment.id()),
+                        new Statement.Entry(100, 150, conflictingPayment.id()),
+                        createReleasedEntry(150, 300));
+    }
+
+    @Test
+    void listsAnUnacknowledgedSpendOverReleasedCoinsAndNeverVotesForIt() {
+        mergeUnacknowledgedSpendWithRelease();
+
+        assertThat(requestEntries(order))
+                .containsExactly(new Statement.Entry(0, 100, payment.id()), createReleasedEntry(100, 300));
+        assertThat(requestVotes(List.of(payment)))
+                .containsExactly(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, null));
+        assertThat(markReversed(List.of(payment)))
+                .containsExactly(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, null));
+    }
+
+    @Test
+    void nodeOfAnEarlierReleaseCopiesABlockedRecordAsAnInterval() {
+        mergeUnacknowledgedSpendWithRelease();
+
+        var copy = new RecordTable(simulation.getNetworkId(), 1);
+        copy.addLocks(call(
+                        "n0",
+                        MemberMethods.READ_UNREPAIRED_PAGE,
+                        new LockPageRequest(getShard(), KeyRange.ALL, 0, ScanCursor.START, 0))
+                .getOrThrow()
+                .page()
+                .locks());
+
+        assertThat(copy.findLock(SpendRecord.of(payment).ranges().getFirst().lock())
+                        .listRecords(0, 300, 3)
+                        .records())
+                .containsExactly(new RecordedRange(0, 100, null), new RecordedRange(100, 300, Statement.RELEASED));
+    }
+
+    /** Only n0 logs the payment. Its successor releases the coins, and then n0 is the primary again. */
+    private void mergeUnacknowledgedSpendWithRelease() {
+        List.of("n1", "n2").forEach(nodeId -> call(nodeId, MemberMethods.SEAL, getShard()));
+        assertRefused(RefusalCode.UNAVAILABLE, payment);
+        moveShard("n1", "n2", "n0");
+        assertThat(requestEntries(order)).containsExactly(createReleasedEntry(0, 300));
+        moveShard("n0", "n1", "n2");
     }
 
     @Test
