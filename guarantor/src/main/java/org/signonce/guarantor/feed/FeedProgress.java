@@ -14,7 +14,7 @@ import org.signonce.protocol.codec.Encodable;
  * reconfiguration, so any node may pass it on, and losing it costs only time.
  *
  * @param position every spend before it is durable on all members of an activated configuration
- * @param pollTimeMillis the wall time at which a primary last asked the ledger, with or without success; 0 while a backlog suspends its votes
+ * @param pollTimeMillis the wall time of the last poll that left no backlog
  */
 public record FeedProgress(int partition, KeyRange keys, SpendFeedPosition position, long pollTimeMillis)
         implements Encodable {

@@ -17,6 +17,7 @@ import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedPage;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -24,8 +25,8 @@ import org.signonce.runtime.rpc.CallResult;
  * Follows one ledger partition for one shard, until the shard is sealed. It polls the spend feed, and reads the batches
  * that the feed no longer holds from their exports at the same time.
  *
- * <p>The shard does not vote while it reads a backlog: at once if it was itself out of service, and otherwise after {@link
- * #MAX_LAG_MILLIS}. No vote waits for what the ledger fails to serve.
+ * <p>The shard does not vote while it reads a backlog that may be older than {@link #MAX_LAG_MILLIS}. No vote waits for what
+ * the ledger fails to serve.
  */
 final class PartitionFollower {
     private static final long POLL_INTERVAL_MILLIS = 500;
@@ -41,7 +42,7 @@ final class PartitionFollower {
 
     private static final long MAX_LAG_MILLIS = 5_000;
 
-    /** A single failed call can be that of a stale connection. */
+    /** A single call that fails before its timeout can be that of a stale connection. */
     private static final int MIN_LEDGER_OUTAGE_FAILURES = 2;
 
     /** The partition that proves a lock can be ahead of the one that settles its spends. */
@@ -65,10 +66,9 @@ final class PartitionFollower {
 
     private long gapEndHeight;
     private long pollMillis;
-    private long completeMillis;
 
-    /** From this time on, a backlog suspends votes. */
-    private long backlogDeadlineMillis;
+    /** The shard holds every spend that had its receipt before this time. */
+    private long completeMillis;
 
     private boolean isFirstPollAfterOutage;
     private boolean hasMorePages;
@@ -85,9 +85,9 @@ final class PartitionFollower {
         committeeIds = SpendFeedMethods.listFollowedIds(context.directory().committees(), context.operator());
         FeedProgress progress = context.progress().get(partition, keys);
         cursor = SpendFeedCursor.of(progress.position());
-        completeMillis = environment.getMonotonicMillis();
-        backlogDeadlineMillis = completeMillis + MAX_LAG_MILLIS;
-        pollMillis = completeMillis - Math.abs(environment.getWallMillis() - progress.pollTimeMillis());
+        completeMillis = environment.getMonotonicMillis()
+                - Math.min(MAX_LAG_MILLIS, Math.abs(environment.getWallMillis() - progress.pollTimeMillis()));
+        pollMillis = completeMillis;
     }
 
     boolean hasCommittees() {
@@ -103,11 +103,12 @@ final class PartitionFollower {
     }
 
     private boolean isReadingOverdueBacklog() {
-        return hasReadableBacklog() && environment.getMonotonicMillis() >= backlogDeadlineMillis;
+        return hasReadableBacklog() && environment.getMonotonicMillis() - completeMillis >= MAX_LAG_MILLIS;
     }
 
     private boolean hasReadableBacklog() {
-        return pollFailureCount == 0 && (hasMorePages || (hasGap() && exportFailureCount < MIN_LEDGER_OUTAGE_FAILURES));
+        return pollFailureCount < MIN_LEDGER_OUTAGE_FAILURES
+                && (hasMorePages || (hasGap() && exportFailureCount < MIN_LEDGER_OUTAGE_FAILURES));
     }
 
     /** Returns whether the shard was out of service and has no answer since, also before a poll has noticed the outage. */
@@ -129,7 +130,7 @@ final class PartitionFollower {
         long nowMillis = environment.getMonotonicMillis();
         if (nowMillis - pollMillis >= MIN_OUTAGE_MILLIS) {
             isFirstPollAfterOutage = true;
-            backlogDeadlineMillis = nowMillis;
+            pollFailureCount = 0;
         }
         pollMillis = nowMillis;
         environment
@@ -142,16 +143,14 @@ final class PartitionFollower {
                         result -> {
                             switch (result) {
                                 case CallResult.Success<SpendFeedPage>(SpendFeedPage page) -> handlePage(page);
-                                case CallResult.Failure<SpendFeedPage> _ -> handlePollFailure();
+                                case CallResult.Failure<SpendFeedPage> failure -> handlePollFailure(failure.code());
                             }
                         });
     }
 
-    private void handlePollFailure() {
-        isFirstPollAfterOutage = false;
-        if (++pollFailureCount >= MIN_LEDGER_OUTAGE_FAILURES) {
-            backlogDeadlineMillis = environment.getMonotonicMillis() + MAX_LAG_MILLIS;
-        }
+    private void handlePollFailure(ErrorCode code) {
+        pollFailureCount += code == ErrorCode.TIMEOUT ? MIN_LEDGER_OUTAGE_FAILURES : 1;
+        isFirstPollAfterOutage &= pollFailureCount < MIN_LEDGER_OUTAGE_FAILURES;
         finishPoll(POLL_INTERVAL_MILLIS);
     }
 
@@ -161,13 +160,12 @@ final class PartitionFollower {
         if (page.gapEndHeight() > 0 && hasCommittees()) {
             addGap(cursor.committed().height(), page.gapEndHeight());
         }
+        // A page is added in slices, and is a backlog until the last one.
+        hasMorePages = page.hasMore() || !page.ranges().isEmpty();
         addRanges(page.ranges(), () -> {
             cursor = page.cursor();
             isFirstPollAfterOutage = false;
             hasMorePages = page.hasMore();
-            if (!hasReadableBacklog()) {
-                backlogDeadlineMillis = pollMillis + MAX_LAG_MILLIS;
-            }
             if (!hasMorePages && !hasGap()) {
                 completeMillis = pollMillis;
             }
@@ -186,10 +184,7 @@ final class PartitionFollower {
         if (hasCommittees()) {
             SpendFeedPosition position =
                     hasGap() ? cursor.committed().min(new SpendFeedPosition(gapHeight, 0)) : cursor.committed();
-            // The next primary takes a poll time of 0 for an outage, and so continues the suspension.
-            long wallMillis = isReadingOverdueBacklog()
-                    ? 0
-                    : environment.getWallMillis() - (environment.getMonotonicMillis() - pollMillis);
+            long wallMillis = environment.getWallMillis() - getLagMillis();
             context.progress().merge(new FeedProgress(partition, keys, position, Math.max(0, wallMillis)));
         }
         long delayMillis = pollMillis + intervalMillis - environment.getMonotonicMillis();

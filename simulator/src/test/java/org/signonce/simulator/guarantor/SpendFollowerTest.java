@@ -236,6 +236,31 @@ class SpendFollowerTest extends OperatorFixture {
     }
 
     @Test
+    void refusesSettledCoinsFromTheFirstPageAfterAPartition() {
+        Cancellable loss = dropFeedMessages();
+        settleBacklog();
+        simulation.runFor(Duration.ofSeconds(10));
+        loss.cancel();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertRefused(RefusalCode.UNAVAILABLE, conflictingPayment);
+    }
+
+    @Test
+    void successorOfAPrimaryThatWasCutOffFromTheLedgerRefusesSettledCoins() {
+        simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(SpendFeedMethods.READ_SPEND_FEED)
+                        && message.source().equals(operator.getMachine("n0").getEndpoint()));
+        settleBacklog();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        moveShard("n1", "n2", "n3");
+
+        assertRefused(RefusalCode.UNAVAILABLE, conflictingPayment);
+    }
+
+    @Test
     void refusesSettledCoinsBeforeItsFirstPollAfterAPartition() {
         Cancellable loss = dropFeedMessages();
         operator.settlePayment(payment);
