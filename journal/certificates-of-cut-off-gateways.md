@@ -17,7 +17,7 @@ valid receipt, and a relay stores nothing and needs no trust. Guarantors get onl
 
 So a gateway switches only if a direct probe fails that began after a relay's probe succeeded.
 
-**Cost.** Methods 600 and 601. In a ledger outage, a gateway with a backlog sends up to 64 probes a second for each partition. A claim that a
-node other than a gateway relays ranks second, which matters only if 2k-n operators collude. A relay must run 0.4.0.
+**Cost.** Methods 600 and 601. In a ledger outage, a gateway with a backlog sends up to 64 probes a second for each partition. A relayed claim
+needs [an endorsement](claim-ranks.md) to rank first. A relay must run 0.4.0.
 
 **Test.** `CutOffGatewayTest`.

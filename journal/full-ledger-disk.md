@@ -17,5 +17,12 @@ appends. Ledger time then stops, so no reclaim overtakes a certificate that wait
 needed the ledger, and enough of them would exhaust each primary's heap. Gateways now keep a salted fingerprint of each further account in memory (`MerchantRegistryTest`), and the ledger registers
 only `max_merchant_accounts` (`FullDiskTest`). That check precedes the log, so it is no rule of the replay.
 
-**Still open.** Such keys can use up that limit, and the disk down to its first level. A new merchant has no money either, so the ledger cannot tell them apart: a fix needs a fee, or the acquirer's
-consent to a registration. `FullDiskTest.keysWithoutMoneyOccupyNoMemory` is expected to fail.
+**Keys without money** could still use up that limit, and the disk down to its first level, because a refused debit is stored so that nobody can replay it. `OperationAdmission` now charges their submissions to
+a budget, and refuses them retryably once it is spent or the free space is below three times the minimum. A new merchant looks the same, so its acquirer can approve its registration, which is then exempt from the budget and
+may exceed the limit up to twice. The tests are in `FullDiskTest`.
+
+Requiring the approval for every registration was rejected: programs that follow the manual of 0.3.0 register without one. A balance as the condition was rejected too, because one coin can pass through any number of keys.
+
+**Cost.** Method 305. While strangers exhaust the budget, a debit of an account that never held money gets `UNAVAILABLE` instead of its final refusal, and a new merchant needs one command of its acquirer.
+
+**What only a fee could stop.** A key with one coin can transfer it for ever, and its operations equal those of a busy honest account.

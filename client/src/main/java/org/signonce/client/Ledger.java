@@ -27,6 +27,7 @@ import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -114,6 +115,11 @@ public final class Ledger implements AutoCloseable {
     public Decision submit(Certificate certificate) {
         return call(callback ->
                 client.submitCertificates(List.of(certificate), result -> callback.accept(result.map(List::getFirst))));
+    }
+
+    /** As an acquirer, lets {@code account} register although the ledger takes no more registrations from keys without money. */
+    public void approveMerchant(PublicKey account, SigningKey reversalKey) {
+        this.<Empty>call(callback -> client.approveMerchant(account, reversalKey, callback));
     }
 
     public AccountStatus getAccount(PublicKey account) {

@@ -9,9 +9,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.RelayMethods;
+import org.signonce.protocol.api.ledger.SpendDetails;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.Message;
 import org.signonce.runtime.simulated.SimulatedMachine;
@@ -57,6 +61,28 @@ class CutOffGatewayTest {
         blockLedgerLinks(3);
 
         assertPaymentsSettle(600);
+    }
+
+    @Test
+    void relayedClaimRanksFirst() {
+        fixture.submitOperation(
+                new Operation.RegisterAcquirer(
+                        fixture.keys.createKey().getPublicKey(), fixture.reversalKey.getPublicKey()),
+                fixture.keys.issuerKey);
+        Payment settled = payer.signPayment();
+        Payment claim = payer.signConflict(settled);
+        fixture.ledger.submitCertificates(List.of(fixture.keys.certify(settled, 0, 3, 4)), _ -> {});
+        fixture.runBatches(1);
+        fixture.guarantors.getLast().startRelay(fixture.directory);
+        blockLedgerLinks(3);
+
+        assertThat(fixture.submitPayment(claim)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.simulation.runFor(Duration.ofMillis(GatewayFixture.ACCEPT_MARGIN_MILLIS / 2));
+
+        CallResult<SpendDetails> details =
+                fixture.simulation.await(callback -> fixture.ledger.getSpendDetails(claim.spend(), callback));
+        assertThat(details.getOrThrow().isPriorityClaim()).isTrue();
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("outbox_entries", 0);
     }
 
     @Test

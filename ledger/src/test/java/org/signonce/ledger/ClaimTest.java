@@ -2,6 +2,7 @@ package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -12,19 +13,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.Certificate;
-import org.signonce.protocol.ExpectedFailure;
+import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Endorsement;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
 /** What locks and bonds pay of certificates that overlap settled coins. Member 2 of the committee equivocates. */
@@ -61,9 +66,30 @@ class ClaimTest {
 
         assertThat(decisions.getFirst().outcome()).isEqualTo(Outcome.CLAIMED);
         SpendDetails details = ledger.getSpendDetails(payment.spend());
-        ExpectedFailure.expectFailure(
-                "a new acquirer's claims rank second until the ledger restarts with its network file",
-                () -> assertThat(details.isPriorityClaim()).isTrue());
+        assertThat(details.isPriorityClaim()).isTrue();
+    }
+
+    @Test
+    void endorsementNeedsTheCurrentKeyOfARegisteredAcquirer() {
+        SigningKey reversalKey = ledger.keys.createKey();
+        ledger.apply(
+                new Operation.RegisterAcquirer(ledger.keys.createKey().getPublicKey(), reversalKey.getPublicKey()),
+                ledger.keys.issuerKey);
+        ledger.apply(new Operation.RegisterReversalKey(owner.getPublicKey()), firstMerchant);
+        settle(lock, 0, 100_000);
+        Certificate payment = certify(ledger.createSpend(lock, 0, 300, firstMerchant));
+        byte[] bundle = new CertificateBundle(List.of(payment)).encode();
+        Endorsement own = Endorsement.sign(ledger.keys.networkId, Endorsement.BUNDLE_DOMAIN, bundle, owner);
+
+        assertThat(submitEndorsed(own)).isInstanceOf(CallResult.Success.class);
+        submitEndorsed(new Endorsement(reversalKey.getPublicKey(), own.signature(), bundle));
+        ledger.apply(new Operation.RevokeReversalKey(), reversalKey);
+        assertThat(submitEndorsed(
+                        Endorsement.sign(ledger.keys.networkId, Endorsement.BUNDLE_DOMAIN, bundle, reversalKey)))
+                .asString()
+                .contains("is revoked");
+
+        assertThat(ledger.getSpendDetails(payment.spend()).isPriorityClaim()).isFalse();
     }
 
     @Test
@@ -302,5 +328,12 @@ class ClaimTest {
         assertThat(ledger.getSpendDetails(claim.spend()))
                 .extracting(SpendDetails::lockPaidAmount, SpendDetails::bondPaidAmount, SpendDetails::outstandingAmount)
                 .containsExactly(expectedLockPaid, expectedBondPaid, expectedOutstanding);
+    }
+
+    private CallResult<Receipt> submitEndorsed(Endorsement endorsement) {
+        Endpoint primary = ledger.getPrimary(ledger.getPartition(lock)).getEndpoint();
+        return ledger.tryCall(callback -> ledger.clientEnvironment
+                .getNetwork()
+                .call(primary, EndorsementMethods.SUBMIT_CERTIFICATES, endorsement, Duration.ofSeconds(10), callback));
     }
 }

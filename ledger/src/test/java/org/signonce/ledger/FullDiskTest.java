@@ -1,21 +1,28 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Payee;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Endorsement;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
+import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.simulated.SimulatedMachine;
@@ -66,19 +73,93 @@ class FullDiskTest {
     }
 
     @Test
-    void keysWithoutMoneyOccupyNoMemory() {
+    void keysWithoutMoneyKeepNoApprovedMerchantFromRegistering() {
+        SigningKey reversalKey = ledger.keys.createKey();
+        var registration = new Operation.RegisterReversalKey(reversalKey.getPublicKey());
+        setMerchantLimit(5);
         ledger.apply(
-                new Operation.RegisterAcquirer(ledger.keys.createKey().getPublicKey(), merchant.getPublicKey()),
+                new Operation.RegisterAcquirer(ledger.keys.createKey().getPublicKey(), reversalKey.getPublicKey()),
                 ledger.keys.issuerKey);
+        var client = new LedgerClient(ledger.clientEnvironment, ledger.directory, Duration.ZERO);
+
         for (int count = 0; count < 20; count++) {
-            ledger.submit(new Operation.RegisterReversalKey(merchant.getPublicKey()), ledger.keys.createKey());
+            SigningKey stranger = ledger.keys.createKey();
+            Endorsement own = Endorsement.sign(
+                    ledger.keys.networkId,
+                    Endorsement.MERCHANT_DOMAIN,
+                    stranger.getPublicKey().encode(),
+                    stranger);
+            for (Endorsement approval :
+                    List.of(own, new Endorsement(reversalKey.getPublicKey(), own.signature(), own.subject()))) {
+                assertThat(ledger.<Empty>tryCall(callback -> ledger.clientEnvironment
+                                .getNetwork()
+                                .call(
+                                        ledger.getPrimary(0).getEndpoint(),
+                                        EndorsementMethods.APPROVE_MERCHANT,
+                                        approval,
+                                        Duration.ofSeconds(1),
+                                        callback)))
+                        .extracting("code")
+                        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+            }
+            ledger.<Decision>tryCall(
+                    callback -> client.submitOperation(client.signOperation(registration, stranger), callback));
+        }
+        ledger.<Empty>call(callback -> client.approveMerchant(merchant.getPublicKey(), reversalKey, callback));
+
+        assertThat(ledger.submit(registration, merchant).outcome()).isEqualTo(Outcome.APPLIED);
+        AcquirerStatus acquirer = ledger.call(callback -> client.getAcquirer(reversalKey.getPublicKey(), callback));
+        assertThat(acquirer.merchantCount()).isEqualTo(6);
+    }
+
+    @Test
+    void keyWithoutMoneyGrowsTheLogOnlyByItsBudget() {
+        var client = new LedgerClient(ledger.clientEnvironment, ledger.directory, Duration.ZERO);
+        var funding = new Operation.FundLocks(Collections.nCopies(
+                Operation.FundLocks.MAX_LOCKS, new LockOrder(ledger.createTerms(merchant.getPublicKey(), 500), 1)));
+
+        for (int round = 0; round < 32; round++) {
+            List<SignedOperation> fundings = Stream.generate(() -> client.signOperation(funding, merchant))
+                    .limit(60)
+                    .toList();
+            ledger.<List<Decision>>tryCall(callback -> client.submitOperations(fundings, callback));
         }
 
-        AcquirerStatus acquirer = ledger.call(callback -> ledger.client.getAcquirer(merchant.getPublicKey(), callback));
+        assertThat((long) ledger.getNode(ledger.getPrimary(0)).getStatus().get("log_bytes"))
+                .isBetween(60L << 20, 65L << 20);
+        assertThat(ledger.submit(funding, ledger.createAccount(funding.getTotalAmount()))
+                        .outcome())
+                .isEqualTo(Outcome.APPLIED);
+    }
 
-        expectFailure(
-                "any key can add itself to an acquirer's merchants",
-                () -> assertThat(acquirer.merchantCount()).isZero());
+    @Test
+    void keysWithoutMoneyLeaveTheLastSpaceToOthers() {
+        SigningKey funded = ledger.createAccount(10);
+        SigningKey unfunded = ledger.keys.createKey();
+        ledger.apply(new Operation.RegisterReversalKey(unfunded.getPublicKey()), unfunded);
+        setCapacity(ledger.getPrimary(0), 300 << 20);
+        var client = new LedgerClient(ledger.clientEnvironment, ledger.directory, Duration.ZERO);
+        var transfer = new Operation.Transfer(merchant.getPublicKey(), 1);
+
+        assertThat(List.of(
+                        transfer,
+                        new Operation.MoveReturns(0, new Payee.Account(unfunded.getPublicKey()), 1),
+                        new Operation.RegisterReversalKey(unfunded.getPublicKey()),
+                        new Operation.RotateReversalKey(unfunded.getPublicKey(), merchant.getPublicKey()),
+                        new Operation.AddNote(unfunded.getPublicKey(), Hash.ZERO, "text"),
+                        new Operation.Reverse(
+                                ledger.createSpend(lock, 0, 1, unfunded).spend())))
+                .allSatisfy(operation -> assertThat(ledger.<Decision>tryCall(callback ->
+                                client.submitOperation(client.signOperation(operation, unfunded), callback)))
+                        .asString()
+                        .contains("UNAVAILABLE"));
+        assertThat(ledger.submit(transfer, funded).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(ledger.submit(accepted).outcome()).isEqualTo(Outcome.SETTLED);
+        assertThat(ledger.submit(new Operation.Reverse(accepted.spend()), merchant)
+                        .outcome())
+                .isEqualTo(Outcome.REFUND_DUE);
+        assertThat(ledger.submit(new Operation.RevokeReversalKey(), unfunded).outcome())
+                .isEqualTo(Outcome.APPLIED);
     }
 
     @Test

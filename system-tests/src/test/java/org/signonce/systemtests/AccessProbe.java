@@ -47,6 +47,8 @@ import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
+import org.signonce.protocol.api.ledger.Endorsement;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
@@ -202,6 +204,16 @@ final class AccessProbe implements AutoCloseable {
                 new Evidence.DoubleVote(spend, vote, received.spend(), Vote.sign(networkId, received.id(), ownKey));
         callMethod(LedgerMethods.SUBMIT_CERTIFICATES, bundle);
         callMethod(RelayMethods.SUBMIT_CERTIFICATES, new RelayMethods.Request<>(0, bundle));
+        Endorsement endorsed = Endorsement.sign(networkId, Endorsement.BUNDLE_DOMAIN, bundle, ownKey);
+        callMethod(EndorsementMethods.SUBMIT_CERTIFICATES, endorsed);
+        callMethod(RelayMethods.SUBMIT_ENDORSED_CERTIFICATES, new RelayMethods.Request<>(0, endorsed));
+        callMethod(
+                EndorsementMethods.APPROVE_MERCHANT,
+                Endorsement.sign(
+                        networkId,
+                        Endorsement.MERCHANT_DOMAIN,
+                        spend.payee().key().encode(),
+                        ownKey));
         callMethod(WatchtowerMethods.REPORT_VOTES, new VoteReport(true, bundle));
         callMethod(LedgerMethods.SUBMIT_EVIDENCE, evidence.encode());
         callMethod(WatchtowerMethods.SUBMIT_EVIDENCE, evidence);

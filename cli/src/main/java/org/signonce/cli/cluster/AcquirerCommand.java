@@ -88,6 +88,22 @@ public final class AcquirerCommand {
         }
     }
 
+    @Command(
+            name = "approve-merchant",
+            description = "Let a merchant register although the ledger has reached a limit for keys without money.")
+    void approveMerchant(
+            @Mixin AcquirerOptions options,
+            @Parameters(paramLabel = "KEY", description = "The merchant's public key.") String merchantText)
+            throws IOException {
+        PublicKey merchant = PublicKey.fromHex(merchantText);
+        try (Ledger ledger = Ledger.connect(options.network.readNetwork())) {
+            ledger.approveMerchant(merchant, KeyFiles.readSigningKey(options.getReversalKeyFile()));
+        }
+        options.output.printResult(
+                Map.of("merchant", merchant),
+                "The merchant can now repeat 'merchant create'. The approval lasts until the ledger restarts.");
+    }
+
     /** The new key is stored before it is submitted and until the result is written, so a repetition after a failure reuses it. */
     @Command(
             name = "rotate-key",

@@ -9,10 +9,12 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -131,7 +133,7 @@ final class BundleRouter {
         environment.offload(() -> readCommitteeIds(submission.bundle), committeeIds -> {
             Endpoint relay = relays.selectRelay(committeeIds);
             if (relay != null) {
-                callRelay(relay, submission);
+                relayBundle(relay, submission);
                 return;
             }
             isCutOff &= relays.hasRelay();
@@ -142,25 +144,53 @@ final class BundleRouter {
         });
     }
 
-    private void callRelay(Endpoint relay, Submission submission) {
+    /** The ledger sees only the relay's certificate, so a claim needs the endorsement to rank first. */
+    private void relayBundle(Endpoint relay, Submission submission) {
+        callRelay(
+                relay,
+                RelayMethods.SUBMIT_CERTIFICATES,
+                submission.bundle,
+                submission.bundle,
+                CallResult.forwardFailure(submission.callback, receipt -> {
+                    Endorsement endorsement = ledger.endorseClaims(submission.bundle, receipt);
+                    if (endorsement == null) {
+                        submission.callback.accept(new CallResult.Success<>(receipt));
+                    } else {
+                        callRelay(
+                                relay,
+                                RelayMethods.SUBMIT_ENDORSED_CERTIFICATES,
+                                endorsement,
+                                endorsement.encode(),
+                                result -> submission.callback.accept(result.map(_ -> receipt)));
+                    }
+                }));
+    }
+
+    /** @param submitted the bytes that the receipt must cover */
+    private <Q> void callRelay(
+            Endpoint relay,
+            Method<RelayMethods.Request<Q>, Receipt> method,
+            Q request,
+            byte[] submitted,
+            Consumer<CallResult<Receipt>> callback) {
         environment
                 .getNetwork()
                 .call(
                         relay,
-                        RelayMethods.SUBMIT_CERTIFICATES,
-                        new RelayMethods.Request<>(partition, submission.bundle),
+                        method,
+                        new RelayMethods.Request<>(partition, request),
                         LedgerRelay.SUBMISSION_TIMEOUT,
                         result -> {
                             if (result instanceof CallResult.Success<Receipt>(Receipt receipt)
-                                    && receipt.verify(parameters, submission.bundle)) {
-                                submission.callback.accept(result);
+                                    && receipt.verify(parameters, submitted)) {
+                                callback.accept(result);
                                 return;
                             }
                             // A relay may lie about its failure, so each failure removes it until its next probe.
                             relays.removeRelay(relay);
                             boolean isOverloaded = result instanceof CallResult.Failure<Receipt> failure
                                     && failure.code() == ErrorCode.OVERLOADED;
-                            submission.callback.accept(new CallResult.Failure<>(
+                            callback.accept(new CallResult.Failure<>(
                                     isOverloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
                                     "relay %s returned no valid receipt".formatted(relay)));
                         });

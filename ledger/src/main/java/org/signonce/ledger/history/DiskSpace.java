@@ -22,6 +22,8 @@ public final class DiskSpace {
 
     public enum Level {
         SUFFICIENT,
+        /** Less than three times the minimum is free. A primary stores nothing for keys without money. */
+        RESERVED,
         /** Less than twice the minimum is free. A primary takes only what settles or reverses accepted payments. */
         LOW,
         /** The node takes no change, so batches and ledger time stop. */
@@ -70,7 +72,9 @@ public final class DiskSpace {
             long freeBytes = disk.getFreeBytes();
             return freeBytes < minFreeBytes
                     ? Level.EXHAUSTED
-                    : freeBytes < 2 * minFreeBytes ? Level.LOW : Level.SUFFICIENT;
+                    : freeBytes < 2 * minFreeBytes
+                            ? Level.LOW
+                            : freeBytes < 3 * minFreeBytes ? Level.RESERVED : Level.SUFFICIENT;
         }
     }
 }

@@ -20,6 +20,8 @@ import org.signonce.ledger.store.ReadSet;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Endorsement;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
@@ -34,6 +36,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.metrics.Histogram;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Responder;
 
 /**
@@ -69,7 +72,7 @@ public final class SubmissionService {
     private final Partition partition;
     private final SubmissionQueue queue;
     private final DiskSpace diskSpace;
-    private final long maxMerchantAccounts;
+    private final OperationAdmission admission;
     private final SubmissionVerifier verifier;
     private final VerificationLane lane = new VerificationLane();
     private final CertificateForwarder forwarder;
@@ -92,7 +95,7 @@ public final class SubmissionService {
             SubmissionQueue queue,
             DiskSpace diskSpace,
             long maxMerchantAccounts) {
-        this.maxMerchantAccounts = maxMerchantAccounts;
+        admission = new OperationAdmission(environment, partition, diskSpace, maxMerchantAccounts);
         this.diskSpace = diskSpace;
         this.environment = environment;
         this.partition = partition;
@@ -126,6 +129,8 @@ public final class SubmissionService {
     public void register() {
         lateRefunds.register();
         keyAnnouncer.register();
+        admission.register();
+        environment.getNetwork().register(EndorsementMethods.SUBMIT_CERTIFICATES, this::handleEndorsedBundle);
         serve(LedgerMethods.SUBMIT_CERTIFICATES, () -> {
             Map<Integer, Committee> committeesById =
                     partition.getView().getRegistry().getCommitteesById();
@@ -147,44 +152,87 @@ public final class SubmissionService {
     /** {@code verifications} captures the state that a worker thread needs. */
     private void serve(
             Method<byte[], Receipt> method, Supplier<Function<byte[], SubmissionVerifier.Verified>> verifications) {
-        environment.getNetwork().register(method, (caller, bytes, responder) -> {
-            if (!partition.admit(responder)) {
-                return;
-            }
-            boolean isFromAcquirer = acquirers.contains(caller.organization());
-            // Batches, and so reclaims, continue while the space is low, so no certificate may be refused then.
-            if (!diskSpace.admitChange(
-                    isFromAcquirer || !method.equals(LedgerMethods.SUBMIT_OPERATIONS)
-                            ? DiskSpace.Level.EXHAUSTED
-                            : DiskSpace.Level.LOW,
-                    responder)) {
-                return;
-            }
-            boolean isOrdered = isFromAcquirer || lane.tryReserveOrdered(bytes.length);
-            int orderedBytes = isOrdered && !isFromAcquirer ? bytes.length : 0;
-            Runnable release = queue.tryReserve(caller.connectionId(), bytes.length, isOrdered);
-            if (release == null) {
-                lane.releaseOrdered(orderedBytes);
-                overloadCounter.increment();
-                responder.fail(ErrorCode.OVERLOADED, "backlog_bytes=" + queue.getBacklogBytes());
-                return;
-            }
-            var submission = new Submission(
-                    isFromAcquirer, bytes, orderedBytes, responder, release, environment.getMonotonicNanos());
-            Function<byte[], SubmissionVerifier.Verified> verification = verifications.get();
-            if (!isOrdered) {
-                lane.addVerification(
-                        caller.connectionId(),
-                        onVerified -> environment.offload(() -> verifyAlone(submission, verification), actions -> {
-                            queueActions(actions, queue.reserveSlot());
-                            onVerified.run();
-                        }));
-            } else if (method.equals(LedgerMethods.SUBMIT_CERTIFICATES)) {
-                addToGroup(submission);
-            } else {
-                verifyAndQueue(List.of(submission), () -> verifyAlone(submission, verification));
-            }
-        });
+        environment
+                .getNetwork()
+                .register(
+                        method,
+                        (caller, bytes, responder) ->
+                                handleSubmission(method, verifications, caller, bytes, responder));
+    }
+
+    /** Until a worker has verified the endorsement, the submission has only the rights of its caller. */
+    private void handleEndorsedBundle(Caller caller, Endorsement endorsement, Responder<Receipt> responder) {
+        if (!partition.admit(responder)) {
+            return;
+        }
+        boolean isRegistered = partition.getView().isRegisteredKey(endorsement.reversalKey());
+        if (isRegistered
+                && partition.getView().isRevokedKey(endorsement.reversalKey())
+                && !acquirers.contains(caller.organization())) {
+            // The gateway keeps the bundle, and endorses it again with the next key.
+            responder.fail(
+                    ErrorCode.FAILED_PRECONDITION, "reversalKey=%s is revoked".formatted(endorsement.reversalKey()));
+            return;
+        }
+        Map<Integer, Committee> committeesById =
+                partition.getView().getRegistry().getCommitteesById();
+        Function<byte[], SubmissionVerifier.Verified> verification = _ -> {
+            SubmissionVerifier.Verified verified = verifier.verifyBundles(
+                            List.of(verifier.decodeBundle(endorsement.subject())), committeesById)
+                    .getFirst();
+            return isRegistered
+                            && verified.command() instanceof Command.SettleCertificates command
+                            && endorsement.verify(networkId, Endorsement.BUNDLE_DOMAIN)
+                    ? new SubmissionVerifier.Verified(
+                            command.markFromAcquirer(), verified.refusals(), verified.certificates())
+                    : verified;
+        };
+        handleSubmission(
+                EndorsementMethods.SUBMIT_CERTIFICATES, () -> verification, caller, endorsement.encode(), responder);
+    }
+
+    private void handleSubmission(
+            Method<?, Receipt> method,
+            Supplier<Function<byte[], SubmissionVerifier.Verified>> verifications,
+            Caller caller,
+            byte[] bytes,
+            Responder<Receipt> responder) {
+        if (!partition.admit(responder)) {
+            return;
+        }
+        boolean isFromAcquirer = acquirers.contains(caller.organization());
+        // Batches, and so reclaims, continue while the space is low, so no certificate may be refused then.
+        if (!diskSpace.admitChange(
+                isFromAcquirer || !method.equals(LedgerMethods.SUBMIT_OPERATIONS)
+                        ? DiskSpace.Level.EXHAUSTED
+                        : DiskSpace.Level.LOW,
+                responder)) {
+            return;
+        }
+        boolean isOrdered = isFromAcquirer || lane.tryReserveOrdered(bytes.length);
+        int orderedBytes = isOrdered && !isFromAcquirer ? bytes.length : 0;
+        Runnable release = queue.tryReserve(caller.connectionId(), bytes.length, isOrdered);
+        if (release == null) {
+            lane.releaseOrdered(orderedBytes);
+            overloadCounter.increment();
+            responder.fail(ErrorCode.OVERLOADED, "backlog_bytes=" + queue.getBacklogBytes());
+            return;
+        }
+        var submission = new Submission(
+                isFromAcquirer, bytes, orderedBytes, responder, release, environment.getMonotonicNanos());
+        Function<byte[], SubmissionVerifier.Verified> verification = verifications.get();
+        if (!isOrdered) {
+            lane.addVerification(
+                    caller.connectionId(),
+                    onVerified -> environment.offload(() -> verifyAlone(submission, verification), actions -> {
+                        queueActions(actions, queue.reserveSlot());
+                        onVerified.run();
+                    }));
+        } else if (method.equals(LedgerMethods.SUBMIT_CERTIFICATES)) {
+            addToGroup(submission);
+        } else {
+            verifyAndQueue(List.of(submission), () -> verifyAlone(submission, verification));
+        }
     }
 
     private List<Action> verifyAlone(
@@ -340,19 +388,16 @@ public final class SubmissionService {
                         isVersion2Scheduled() ? certificates.markFromAcquirer() : certificates,
                         readSet,
                         decisions -> callback.accept(new CallResult.Success<>(decisions)));
-            // A registration is free, and every primary keeps it in memory.
-            case Command.RunOperations run
-            when partition.getView().exceedsMerchantLimit(run.operations(), maxMerchantAccounts) ->
-                callback.accept(new CallResult.Failure<>(
-                        ErrorCode.UNAVAILABLE,
-                        "the ledger registers no more merchants until its operator raises max_merchant_accounts="
-                                + maxMerchantAccounts));
-            case Command.RunOperations operations ->
-                operationService.runOperations(
-                        operations,
-                        submission.isFromAcquirer(),
-                        readSet,
-                        recordReturnsBefore(command, readSet, callback));
+            case Command.RunOperations run -> {
+                String refusal = admission.admitOperations(
+                        run.operations(), submission.bytes().length, submission.isFromAcquirer());
+                if (refusal == null) {
+                    operationService.runOperations(
+                            run, submission.isFromAcquirer(), readSet, recordReturnsBefore(command, readSet, callback));
+                } else {
+                    callback.accept(new CallResult.Failure<>(ErrorCode.UNAVAILABLE, refusal));
+                }
+            }
             case Command.ReleaseCoins _ ->
                 partition.loadAndExecute(command, readSet, recordReturnsBefore(command, readSet, callback));
             default -> partition.loadAndExecute(command, readSet, callback);

@@ -75,6 +75,10 @@ final class AccountHistory {
         table.prefetchRows(rowsByKey.findCandidates(keyHashes));
     }
 
+    boolean hasMovements(PublicKey account) {
+        return findRow(account) != RowIndex.NO_ROW;
+    }
+
     PublicKey getAccount(int row) {
         return new PublicKey(table.getHash(row, KEY));
     }

@@ -45,6 +45,10 @@ final class Accounts {
         return balanceTotal;
     }
 
+    boolean hasHeldMoney(PublicKey account) {
+        return findRow(account) != RowIndex.NO_ROW;
+    }
+
     long getBalance(PublicKey account) {
         int row = findRow(account);
         return row == RowIndex.NO_ROW ? 0 : table.get(row, BALANCE);

@@ -75,6 +75,12 @@ final class Acquirers {
         return acquirer == null || isRevoked(acquirer.getCurrentKey()) ? null : acquirer.getCurrentKey();
     }
 
+    /** Returns whether {@code reversalKey} is a current or earlier key of an acquirer that the issuer has registered. */
+    boolean isRegistered(PublicKey reversalKey) {
+        Acquirer acquirer = findByReversalKey(reversalKey);
+        return acquirer != null && acquirer.getIdentityKey() != null;
+    }
+
     boolean isRevoked(PublicKey key) {
         return revokedKeys.contains(key);
     }

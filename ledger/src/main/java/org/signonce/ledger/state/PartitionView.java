@@ -119,6 +119,23 @@ public final class PartitionView {
         return (long) MERCHANT_ACCOUNT_BYTES * data.acquirers().getAccountCount();
     }
 
+    /** See {@link UnfundedOperations}. */
+    public List<SignedOperation> listUnfunded(List<SignedOperation> operations) {
+        var unfunded = new UnfundedOperations(data);
+        return operations.stream()
+                .filter(signed -> unfunded.isUnfunded(signed, operations.size() == 1))
+                .toList();
+    }
+
+    /** Returns whether the issuer has registered the acquirer whose current or earlier key is {@code reversalKey}. */
+    public boolean isRegisteredKey(PublicKey reversalKey) {
+        return data.acquirers().isRegistered(reversalKey);
+    }
+
+    public boolean isRevokedKey(PublicKey reversalKey) {
+        return data.acquirers().isRevoked(reversalKey);
+    }
+
     public boolean isAcquirerKey(PublicKey key, PublicKey account) {
         return data.acquirers().isAcquirerKey(key, account);
     }

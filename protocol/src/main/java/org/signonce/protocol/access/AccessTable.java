@@ -19,6 +19,7 @@ import org.signonce.protocol.access.AccessRule.Kind;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
@@ -105,6 +106,8 @@ public final class AccessTable {
                     define(LedgerMethods.SUBMIT_OPERATIONS, Kind.OPEN, BEARER),
                     define(LedgerMethods.SUBMIT_EVIDENCE, Kind.OPEN, BEARER),
                     define(LedgerMethods.SUBMIT_RELEASES, Kind.OPEN, BEARER),
+                    define(EndorsementMethods.SUBMIT_CERTIFICATES, Kind.OPEN, BEARER),
+                    define(EndorsementMethods.APPROVE_MERCHANT, Kind.OPEN, BEARER),
                     define(LedgerMethods.GET_TIME, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_STATUS, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_BATCH, Kind.OPEN, ANYONE),
@@ -159,6 +162,7 @@ public final class AccessTable {
                     define(AccessMethods.GET_ACCESS_POLICY, Kind.OPEN, ANYONE),
                     define(AccessMethods.SET_ACCESS_POLICY, Kind.PRIVILEGED, ISSUER),
                     define(RelayMethods.SUBMIT_CERTIFICATES, Kind.PRIVILEGED, ACQUIRER),
+                    define(RelayMethods.SUBMIT_ENDORSED_CERTIFICATES, Kind.PRIVILEGED, ACQUIRER),
                     define(RelayMethods.GET_TIME, Kind.PRIVILEGED, ACQUIRER),
                     define(GatewayMethods.SUBMIT_PAYMENTS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.GET_TIME_BOUND, Kind.TERMINAL, ANYONE),

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;
@@ -24,6 +25,8 @@ import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.EarlyReversalPage;
+import org.signonce.protocol.api.ledger.Endorsement;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.FundsQuery;
@@ -35,6 +38,7 @@ import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PageRequest;
@@ -56,6 +60,7 @@ import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -81,6 +86,7 @@ public final class LedgerClient {
     private final PrimaryCaller caller;
     private final MerchantQueries merchantQueries;
     private final SpendQueries spendQueries;
+    private @Nullable Supplier<SigningKey> readerKey;
 
     public LedgerClient(Environment environment, NetworkDirectory directory) {
         this(environment, directory, DEFAULT_RETRY_TIMEOUT);
@@ -98,6 +104,7 @@ public final class LedgerClient {
 
     /** Makes this client prove the key for queries that a private network restricts, and returns this client. */
     public LedgerClient setReaderKey(Supplier<SigningKey> keySource) {
+        readerKey = keySource;
         caller.setReaderKey(keySource);
         return this;
     }
@@ -135,7 +142,49 @@ public final class LedgerClient {
 
     /** Submits an encoded {@link CertificateBundle} whose spends all belong to {@code partition}. */
     public void submitBundle(int partition, byte[] encodedBundle, Consumer<CallResult<Receipt>> callback) {
-        submit(partition, LedgerMethods.SUBMIT_CERTIFICATES, encodedBundle, callback);
+        submit(
+                partition,
+                LedgerMethods.SUBMIT_CERTIFICATES,
+                encodedBundle,
+                CallResult.forwardFailure(callback, receipt -> {
+                    Endorsement endorsement = endorseClaims(encodedBundle, receipt);
+                    if (endorsement == null) {
+                        callback.accept(new CallResult.Success<>(receipt));
+                        return;
+                    }
+                    caller.callIfSupported(
+                            partition,
+                            EndorsementMethods.SUBMIT_CERTIFICATES,
+                            endorsement,
+                            result -> callback.accept(
+                                    result instanceof CallResult.Failure<Receipt> failure
+                                                    && failure.code() == ErrorCode.UNKNOWN_METHOD
+                                            ? new CallResult.Success<>(receipt)
+                                            : PrimaryCaller.requireValid(
+                                                            result,
+                                                            second -> second.verify(parameters, endorsement.encode()))
+                                                    .map(_ -> receipt)));
+                }));
+    }
+
+    /**
+     * Signs a bundle with the reader key, so that its claims rank first if that is an acquirer's reversal key, although the ledger may
+     * not know this caller's certificate. Returns null without a key, or if {@code receipt} shows no claim.
+     */
+    public @Nullable Endorsement endorseClaims(byte[] encodedBundle, Receipt receipt) {
+        return readerKey != null
+                        && receipt.decisions().stream().anyMatch(decision -> decision.outcome() == Outcome.CLAIMED)
+                ? Endorsement.sign(parameters.networkId(), Endorsement.BUNDLE_DOMAIN, encodedBundle, readerKey.get())
+                : null;
+    }
+
+    /** See {@link EndorsementMethods#APPROVE_MERCHANT}. */
+    public void approveMerchant(PublicKey account, SigningKey reversalKey, Consumer<CallResult<Empty>> callback) {
+        caller.call(
+                LedgerRouting.COORDINATOR_PARTITION,
+                EndorsementMethods.APPROVE_MERCHANT,
+                Endorsement.sign(parameters.networkId(), Endorsement.MERCHANT_DOMAIN, account.encode(), reversalKey),
+                callback);
     }
 
     /** Submits any number of certificates. */

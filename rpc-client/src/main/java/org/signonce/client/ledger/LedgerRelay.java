@@ -1,6 +1,7 @@
 package org.signonce.client.ledger;
 
 import java.time.Duration;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -29,6 +30,10 @@ public final class LedgerRelay {
     }
 
     public void registerMethods() {
+        network.register(
+                RelayMethods.SUBMIT_ENDORSED_CERTIFICATES,
+                (_, request, responder) ->
+                        forwardRequest(EndorsementMethods.SUBMIT_CERTIFICATES, request, SUBMISSION_TIMEOUT, responder));
         network.register(
                 RelayMethods.GET_TIME,
                 (_, request, responder) -> forwardRequest(LedgerMethods.GET_TIME, request, PROBE_TIMEOUT, responder));

@@ -24,6 +24,7 @@ import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -36,6 +37,7 @@ import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Caller;
@@ -228,6 +230,10 @@ class RuleMutationTest {
     }
 
     private static void hideAcquirerIdentity(Testbed testbed) {
+        wrapHandler(
+                testbed,
+                EndorsementMethods.SUBMIT_CERTIFICATES,
+                _ -> (_, _, responder) -> responder.fail(ErrorCode.UNKNOWN_METHOD, "the mutant ignores endorsements"));
         wrapHandler(
                 testbed,
                 LedgerMethods.SUBMIT_CERTIFICATES,

@@ -18,6 +18,10 @@ public final class RelayMethods {
     public static final Method<Request<Hash>, TimeReply> GET_TIME =
             define(601, "relay.get_time", LedgerMethods.GET_TIME);
 
+    /** Relays {@link EndorsementMethods#SUBMIT_CERTIFICATES}. */
+    public static final Method<Request<Endorsement>, Receipt> SUBMIT_ENDORSED_CERTIFICATES =
+            define(602, "relay.submit_endorsed_certificates", EndorsementMethods.SUBMIT_CERTIFICATES);
+
     /** {@code body} is the request for the primary of {@code partition}. */
     public record Request<Q>(int partition, Q body) {}
 

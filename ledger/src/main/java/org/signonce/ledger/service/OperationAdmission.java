@@ -1,0 +1,123 @@
+package org.signonce.ledger.service;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.DiskSpace;
+import org.signonce.ledger.state.PartitionView;
+import org.signonce.protocol.api.ledger.Endorsement;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Responder;
+
+/**
+ * Bounds the disk space and memory that keys without money can take. A new merchant is such a key, so its acquirer can exempt its
+ * registration. A refusal is retryable and precedes the log, so none of this is a rule of the replay.
+ */
+final class OperationAdmission {
+    private static final long BURST_BYTES = 64 << 20;
+    private static final long BYTES_PER_MILLISECOND = 1;
+
+    /** What an operation adds to the history, the keys and the index. */
+    private static final int RECORD_BYTES = 128;
+
+    private static final int MAX_APPROVALS = 16_384;
+
+    private record Approval(ByteBuffer encodedAccount, PublicKey reversalKey) {}
+
+    private final Environment environment;
+    private final Partition partition;
+    private final DiskSpace diskSpace;
+    private final long maxMerchantAccounts;
+    private final SequencedSet<Approval> approvals = new LinkedHashSet<>();
+    private long budgetBytes = BURST_BYTES;
+    private long refillMillis;
+
+    OperationAdmission(Environment environment, Partition partition, DiskSpace diskSpace, long maxMerchantAccounts) {
+        this.environment = environment;
+        this.partition = partition;
+        this.diskSpace = diskSpace;
+        this.maxMerchantAccounts = Math.min(maxMerchantAccounts, Integer.MAX_VALUE);
+        refillMillis = environment.getMonotonicMillis();
+    }
+
+    void register() {
+        environment.getNetwork().register(EndorsementMethods.APPROVE_MERCHANT, (_, endorsement, responder) -> {
+            if (partition.admitUncommitted(responder)) {
+                approveMerchant(endorsement, responder);
+            }
+        });
+    }
+
+    /** Charges {@code operations} to the budget and returns null, or returns why they have to wait. */
+    @Nullable
+    String admitOperations(List<SignedOperation> operations, int submissionBytes, boolean isFromAcquirer) {
+        PartitionView view = partition.getView();
+        boolean isApproved = operations.size() == 1
+                && operations.getFirst().operation() instanceof Operation.RegisterReversalKey(PublicKey key)
+                && approvals.contains(new Approval(
+                        ByteBuffer.wrap(operations.getFirst().signer().encode()), key));
+        if (view.exceedsMerchantLimit(operations, 2 * maxMerchantAccounts)) {
+            return "the ledger registers no more merchants until its operator raises max_merchant_accounts="
+                    + maxMerchantAccounts;
+        }
+        if (isApproved) {
+            return null;
+        }
+        if (view.exceedsMerchantLimit(operations, maxMerchantAccounts)) {
+            return "the ledger has reached max_merchant_accounts=" + maxMerchantAccounts
+                    + describeRemedy(operations.getFirst());
+        }
+        List<SignedOperation> unfunded = isFromAcquirer ? List.of() : view.listUnfunded(operations);
+        // One stored operation puts its whole submission into the log.
+        return unfunded.isEmpty() || tryCharge(submissionBytes + (long) RECORD_BYTES * unfunded.size())
+                ? null
+                : "the ledger has no space at present for operations of keys without money"
+                        + describeRemedy(unfunded.getFirst());
+    }
+
+    private boolean tryCharge(long byteCount) {
+        long nowMillis = environment.getMonotonicMillis();
+        budgetBytes = Math.min(BURST_BYTES, budgetBytes + (nowMillis - refillMillis) * BYTES_PER_MILLISECOND);
+        refillMillis = nowMillis;
+        if (byteCount > budgetBytes || diskSpace.getLevel() != DiskSpace.Level.SUFFICIENT) {
+            return false;
+        }
+        budgetBytes -= byteCount;
+        return true;
+    }
+
+    private static String describeRemedy(SignedOperation refused) {
+        return refused.operation() instanceof Operation.RegisterReversalKey
+                ? "; ask the acquirer to run 'signonce acquirer approve-merchant %s'"
+                        .formatted(refused.signer().toChecksummedHex())
+                : "";
+    }
+
+    private void approveMerchant(Endorsement endorsement, Responder<Empty> responder) {
+        NetworkId networkId = partition.getParameters().networkId();
+        PublicKey key = endorsement.reversalKey();
+        if (endorsement.subject().length != PublicKey.BYTES
+                || !partition.getView().isRegisteredKey(key)
+                || partition.getView().isRevokedKey(key)
+                || !endorsement.verify(networkId, Endorsement.MERCHANT_DOMAIN)) {
+            responder.fail(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "an approval must be an account that the current reversal key of a registered acquirer has signed");
+            return;
+        }
+        approvals.addLast(new Approval(ByteBuffer.wrap(endorsement.subject()), key));
+        if (approvals.size() > MAX_APPROVALS) {
+            approvals.removeFirst();
+        }
+        responder.respond(Empty.INSTANCE);
+    }
+}

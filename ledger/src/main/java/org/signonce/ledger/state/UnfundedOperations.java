@@ -1,0 +1,44 @@
+package org.signonce.ledger.state;
+
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** Recognizes the operations that the ledger may have to store although their signer has neither money nor the issuer's authority. */
+record UnfundedOperations(PartitionData data) {
+    /** @param isAlone whether {@code signed} is the only operation of its submission */
+    boolean isUnfunded(SignedOperation signed, boolean isAlone) {
+        PublicKey signer = signed.signer();
+        Acquirers acquirers = data.acquirers();
+        if (acquirers.isRegistered(signer) || acquirers.findByIdentityKey(signer) != null) {
+            return false;
+        }
+        return switch (signed.operation()) {
+            case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _ ->
+                !data.accounts().hasHeldMoney(signer);
+            case Operation.MoveReturns move -> !data.returns().isCollecting(signer, move.committeeId());
+            case Operation.AddNote note -> !data.accounts().hasHeldMoney(note.account());
+            // Anyone can void an invented spend of another's lock to their own account.
+            case Operation.Reverse(Spend spend) ->
+                !signer.equals(spend.owner())
+                        && !data.accountHistory().hasMovements(spend.payee().key());
+            case Operation.RegisterReversalKey _, Operation.RotateReversalKey _ -> true;
+            // A key's first revocation must never wait, and the registrations bound the number of those.
+            case Operation.RevokeReversalKey _ ->
+                !isAlone || acquirers.findByReversalKey(signer) == null || acquirers.isRevoked(signer);
+            // These are stored only for a lock, a settled payment, an operator or the issuer.
+            case Operation.Reclaim _,
+                    Operation.CollectReturns _,
+                    Operation.Refund _,
+                    Operation.ReleaseBond _,
+                    Operation.Issue _,
+                    Operation.RegisterAcquirer _,
+                    Operation.RegisterOperator _,
+                    Operation.RegisterCommittee _,
+                    Operation.RetireCommittee _,
+                    Operation.SetMinBond _,
+                    Operation.SetMinQuorumOverlap _ -> false;
+        };
+    }
+}

@@ -1,0 +1,39 @@
+package org.signonce.protocol.api.ledger;
+
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.Signature;
+import org.signonce.protocol.crypto.SigningKey;
+
+/** A certificate bundle or a merchant's key, for which the acquirer with {@code reversalKey} vouches. */
+@SuppressWarnings("ArrayRecordComponent") // The subject is never modified or compared.
+public record Endorsement(PublicKey reversalKey, Signature signature, byte[] subject) implements Encodable {
+    public static final Domain BUNDLE_DOMAIN = new Domain("ledger/endorsed-bundle");
+    public static final Domain MERCHANT_DOMAIN = new Domain("ledger/approved-merchant");
+    public static final Codec<Endorsement> CODEC = Codec.of(Endorsement::readFrom);
+
+    public static Endorsement sign(NetworkId networkId, Domain domain, byte[] subject, SigningKey reversalKey) {
+        return new Endorsement(reversalKey.getPublicKey(), reversalKey.sign(networkId.hash(domain, subject)), subject);
+    }
+
+    public static Endorsement readFrom(ByteReader reader) {
+        return new Endorsement(
+                PublicKey.readFrom(reader),
+                Signature.readFrom(reader),
+                reader.readBytes("subject", LedgerMethods.MAX_SUBMISSION_BYTES));
+    }
+
+    public boolean verify(NetworkId networkId, Domain domain) {
+        return reversalKey.verify(networkId.hash(domain, subject), signature);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.write(reversalKey).write(signature).writeBytes(subject);
+    }
+}
