@@ -18,17 +18,28 @@ Where two peers disagree on an ID, a new disk marks it as contested: its lost vo
 **Cost.** A second fsync for each batch on both gateways, and twice the fingerprint traffic; neither was measured. Log records of version 2, and
 method 442. A new disk takes no payments while a peer is down. After a restart while a peer is down, both running gateways [need the ledger for a while](two-gateways-need-the-ledger.md).
 
-**Still open.**
-
-- Groups do not compare IDs. Any gateway takes any payment, also while it reaches neither the ledger nor another group, so two groups cannot both
-  know. Guarantors cannot decide either, because two spends may have different committees. A fix needs a home group for each terminal, and ends failover between groups.
-- A group forgets an ID after 505,000 to 1,010,000 payments. Keeping all takes a disk index that grows by 55 GB a day at 40,000 payments a second. It was not built.
-- A member that runs 0.2.0 checks no claims, and one that runs 0.3.0 still pushes its table.
-- With an old disk and the other holder down, an ID is unknown if its certificate is only in that holder's outbox. See [the proof](two-gateways-need-the-ledger.md#what-cannot-hold).
-- A [pending spend that a gateway recovers](pending-spend-charged-after-crash.md) is still charged beside another if it cannot ask both peers.
-
 **Tests.** `RecentSpendsTest`, `PaymentIdRecoveryTest`, `FingerprintLogTest`.
 
 A later tester (a model) showed two more cases in which a gateway that missed a payment counted as complete. `FingerprintCopier` checked for isolation only once it was complete; it now also repeats the copies that it made before one. `FingerprintReplicator` measured only the answers to its own calls, although IDs arrive in its peers' calls; a peer is now silent if either is missing. `PaymentIdRecoveryTest` has both.
 
 It also shows that a payment that is in flight as the restored peer starts skipped the lookup. Answering it with `pending` failed, because its certificate had already taken the ID, so its retry was accepted. The gateway now checks again before it assigns the ID, and answers `unavailable`. A spend that had been assigned the ID earlier keeps it.
+
+## At another group
+
+Groups did not compare IDs (`AcceptedRetryTest`). `PaymentIdChecker` now asks the other groups' gateways while a batch collects its votes. Each reports its
+assignments and the claims of its own open checks, so two concurrent spends cannot both miss the other. Both may be `pending`.
+
+Returning the second settled spend afterwards would cover every case, and was rejected. Both taps may have returned `ACCEPTED`, and then both must stay paid.
+
+**Cost.** Method 445. With several groups, each batch makes one call to each gateway of the others, and waits for the slowest, for at most 100 ms by default. One group pays nothing.
+
+## What cannot hold
+
+In each case the gateway has the same state and messages as in a history with a fresh ID, which it must accept without waiting for the ledger.
+
+| Case | Why the first spend is invisible |
+|---|---|
+| The other group is down, cut off or not upgraded | A group must accept alone. Guarantors cannot decide, because two spends may have different committees |
+| Over 505,000 later payments | The state is bounded, so two sets of past IDs share one state. A disk index would only move the bound, at 55 GB a day for 40,000 payments a second; it was not built |
+| A member runs 0.2.0 | It acknowledges a copy without checking it, and streams its IDs up to 100 ms later. Two such members accept without any new code |
+| An old disk, and the other holder is down with the unsettled certificate | See [the two histories](two-gateways-need-the-ledger.md#what-cannot-hold) |

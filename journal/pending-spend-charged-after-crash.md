@@ -10,7 +10,12 @@ and an accepted payment would be lost. A first version filtered each submission 
 
 **Cost.** One flag in the answer of method 442. A gateway that starts without peers submits its recovered certificates after 3 s instead of 1 s.
 
-**Still open.** If a peer is down then, or has started without this gateway, or if a gateway restarts before the record is replaced, the spend is submitted, and stays charged until its terminal's reversal. It cannot be told
-from an accepted one without a second fsync before each acceptance.
+**With one peer.** One peer's assignment is no majority, but its word that the other spend became durable on two members is. The accepting gateway now adds that *confirmation* to a third table,
+which is streamed and copied like the others. It confirms only an ID that was unused in a complete table, and none beside a peer of 0.2.0: otherwise the dropped spend might have been accepted too.
+Holding the contradicted certificate until the third gateway returns was rejected, because it may be an accepted payment whose only other copy is lost.
+The table costs up to 24 MB, and 16 bytes a payment to each peer.
+
+**Still open.** Confirmations are not on disk. If the only running peer has none, the spend is submitted, and stays charged until its terminal's reversal. Some such case is inherent: a peer that has only
+acknowledged the other spend cannot know whether the stopped gateway kept that assignment, or lost it in a crash and then confirmed this one.
 
 **Tests.** `RefusalFinalityTest`; `PaymentIdRecoveryTest` for the restored peer.

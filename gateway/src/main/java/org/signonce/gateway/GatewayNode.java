@@ -17,6 +17,7 @@ import org.signonce.gateway.group.EarlyReversals;
 import org.signonce.gateway.group.GroupMembership;
 import org.signonce.gateway.group.GroupStateSynchronizer;
 import org.signonce.gateway.group.MerchantRegistry;
+import org.signonce.gateway.group.PaymentIdChecker;
 import org.signonce.gateway.group.PaymentIdFetcher;
 import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.group.SpendInspector;
@@ -149,6 +150,15 @@ public final class GatewayNode implements Node {
                 .toList();
         PaymentIdFetcher paymentIds =
                 new PaymentIdFetcher(environment, ledger, recentSpends, merchants, acquirerGroups.size());
+        List<List<Endpoint>> otherGroups = acquirerGroups.stream()
+                .map(NetworkDirectory.GatewayGroup::members)
+                .filter(gateways -> !gateways.equals(members))
+                .toList();
+        PaymentIdChecker paymentIdChecker = new PaymentIdChecker(
+                environment,
+                recentSpends,
+                otherGroups.stream().flatMap(List::stream).toList(),
+                Duration.ofMillis(config.deadlineMillis() / 3));
         PaymentService payments = new PaymentService(
                 environment,
                 config,
@@ -161,6 +171,7 @@ public final class GatewayNode implements Node {
                 merchants,
                 groupState,
                 paymentIds,
+                paymentIdChecker,
                 new RetryResolver(environment, ledger, recentSpends, inspector, receiver));
         ReleaseService releases = new ReleaseService(environment, receiver, ledger, admission);
         ReversalService reversalService = new ReversalService(
@@ -177,10 +188,7 @@ public final class GatewayNode implements Node {
                         recentSpends,
                         merchants,
                         releases,
-                        acquirerGroups.stream()
-                                .map(NetworkDirectory.GatewayGroup::members)
-                                .filter(gateways -> !gateways.equals(members))
-                                .toList()));
+                        otherGroups));
         SettlementService settlements = new SettlementService(
                 environment, networkId, authorizer, secrets.reversalKeySource(), ledger, reversalService);
         components = new Components(
@@ -203,6 +211,7 @@ public final class GatewayNode implements Node {
         inspector.start();
         merchants.start();
         paymentIds.start();
+        paymentIdChecker.start();
         earlyReversals.start(networkId, peers);
         certificateOutbox.start(new CertificateSubmitter(
                 environment, directory, self, receiver, ledger, certificateOutbox, recentSpends));

@@ -7,6 +7,7 @@ import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.gateway.payment.PaymentOrigin;
@@ -132,9 +134,76 @@ class AcceptedRetryTest {
 
         PaymentOutcome outcome = submitAt(0, second);
 
+        assertThat(outcome.refusal()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryOfASpendThatAnOutdatedGroupAcceptedInAPartitionIsPending(boolean isFirstSpendReversed) {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        if (isFirstSpendReversed) {
+            fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+            fixture.dropMethods("ledger.submit_certificates");
+        }
+        fixture.dropMethods("gateway.check_payment_ids");
+        Payment second = payer.signAgain(payment);
+        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(2);
+        downgradeOtherGroup();
+
+        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.PENDING);
+    }
+
+    @Test
+    void atMostOneOfConcurrentSpendsAtTwoGroupsIsAccepted() {
+        int acceptedCount = 0;
+        for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 250) {
+            Payment first = payer.signPayment();
+            List<PaymentOutcome> outcomes = new ArrayList<>();
+            for (int index : List.of(0, OTHER_GROUP)) {
+                fixture.client.submitPayments(
+                        fixture.getGateway(index),
+                        List.of(fixture.createRequest(payer.signAgain(first))),
+                        (_, outcome) -> outcomes.add(outcome));
+                fixture.simulation.runFor(Duration.ofNanos(1_000L * delayMicros));
+            }
+            fixture.runBatches(1);
+            assertThat(outcomes)
+                    .hasSize(2)
+                    .filteredOn(PaymentOutcome::isAccepted)
+                    .hasSizeLessThan(2);
+            acceptedCount += Collections.frequency(outcomes, PaymentOutcome.ACCEPTED);
+        }
+        fixture.runBatches(2);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isPositive().isEqualTo(acceptedCount * PRICE);
+    }
+
+    @Test
+    void groupAcceptsWhileAnotherIsPausedAndComparesPaymentIdsAfterwards() {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.gatewayMachines.subList(0, 3).forEach(machine -> machine.pause());
+
+        assertThat(submitAt(OTHER_GROUP, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        long startMillis = fixture.getNowMillis();
+        assertThat(submitAt(OTHER_GROUP, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.getNowMillis() - startMillis).isLessThan(TIMEOUT_MILLIS / 3);
+
+        fixture.gatewayMachines.subList(1, 3).forEach(machine -> machine.resume());
+        fixture.runBatches(2);
+        assertThat(submitAt(OTHER_GROUP, payer.signAgain(payment))).isEqualTo(PaymentOutcome.PENDING);
+    }
+
+    @Test
+    void secondSpendForAPaymentIdIsNotAcceptedByAGroupThatCannotReachTheFirst() {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.gatewayMachines.subList(0, 3).forEach(machine -> machine.kill());
+
+        PaymentOutcome outcome = submitAt(OTHER_GROUP, payer.signAgain(payment));
+
         expectFailure(
-                "a group that is not upgraded counts as opposing the spend",
-                () -> assertThat(outcome.refusal()).isNull());
+                "groups that cannot reach each other do not compare their payment IDs",
+                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
     }
 
     private void downgradeOtherGroup() {
@@ -152,9 +221,7 @@ class AcceptedRetryTest {
 
         PaymentOutcome outcome = submitAt(OTHER_GROUP, payer.signAgain(payment));
 
-        expectFailure(
-                "gateway groups do not compare their payment IDs",
-                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
+        assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     @Test

@@ -187,6 +187,30 @@ class PaymentIdRecoveryTest {
     }
 
     @Test
+    void acceptedSpendIsSettledAlthoughTheSecondSpendOfARestoredPeerIsRetriedInTheWholeGroup() {
+        SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
+        var loss = fixture.dropMethods("ledger.submit_certificates");
+        fixture.dropMethods("gateway.scan_certificates");
+        acceptWithoutThirdGateway();
+        fixture.gatewayMachines.get(1).replaceDisk(oldDisk);
+        IntStream.of(1, 2).forEach(fixture::startGateway);
+        fixture.runBatches(3);
+        submitAt(2, second);
+        fixture.stopLedger();
+        fixture.startGateway(0);
+        fixture.runBatches(3);
+        submitAt(2, second);
+        fixture.restartGateway(0, false);
+        fixture.runBatches(3);
+
+        loss.cancel();
+        fixture.startLedger();
+        fixture.runBatches(10);
+
+        assertThat(fixture.getSpendStatus(first).certificate()).isNotNull();
+    }
+
+    @Test
     void oldDiskAcceptsNoSecondSpendOfAnUnsettledPaymentWhoseOtherHolderIsDown() {
         SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
         fixture.dropMethods("ledger.submit_certificates");

@@ -1,7 +1,6 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -86,9 +85,7 @@ class RefusalFinalityTest {
         fixture.runBatches(6);
 
         long balance = fixture.getBalance(fixture.merchant);
-        expectFailure(
-                "a pending spend that is recovered without both peers is charged until it is reversed",
-                () -> assertThat(balance).isLessThan(2 * GatewayFixture.PRICE));
+        assertThat(balance).isLessThan(2 * GatewayFixture.PRICE);
     }
 
     @ParameterizedTest

@@ -41,6 +41,7 @@ final class FingerprintCopier {
     /** For each of this gateway's values in the first table, the peers that have another one for its key. */
     private final Map<Long, Set<Endpoint>> opposingPeersByValue = new HashMap<>();
 
+    private final Set<Contradiction> contradictions = new HashSet<>();
     private final Set<Long> overruledValues = new HashSet<>();
     private boolean wasCompleteAtLoad;
     private long gapCount;
@@ -59,6 +60,9 @@ final class FingerprintCopier {
         COPIED
     }
 
+    private record Contradiction(long key, long ownValue, long peerValue) {}
+
+    /** The first of {@code tables} holds the assignments, and the last their confirmations. */
     FingerprintCopier(
             Environment environment,
             List<Endpoint> peers,
@@ -117,7 +121,7 @@ final class FingerprintCopier {
         return !isLoaded && environment.getMonotonicMillis() - startMillis < MAX_STARTUP_MILLIS;
     }
 
-    /** Returns the values of the first table that no peer has ever confirmed, because all have another one for the key. */
+    /** Returns the values of the first table that were never accepted, because another one for the key is confirmed or held by all peers. */
     Set<Long> getOverruledValues() {
         return overruledValues;
     }
@@ -177,8 +181,10 @@ final class FingerprintCopier {
         if (page.tableIndex() < tables.size()) {
             tables.get(page.tableIndex()).mergePage(page.epoch(), page.keysAndValues(), FingerprintTable.Source.COPY);
         }
-        if (page.tableIndex() == 0 && page.wasCompleteAtLoad()) {
-            recordContradictions(peer, page.keysAndValues());
+        // A key of a dropped generation may have been assigned again.
+        if (page.tableIndex() == 0
+                && page.epoch() >= tables.getFirst().getEndCursor().epoch() - 1) {
+            recordContradictions(peer, page);
         }
         FingerprintCopyRequest nextRequest = page.nextRequest();
         if (nextRequest != null) {
@@ -186,6 +192,9 @@ final class FingerprintCopier {
             requestPage(peer, nextRequest);
             return;
         }
+        contradictions.stream()
+                .filter(contradiction -> tables.getLast().get(contradiction.key) == contradiction.peerValue)
+                .forEach(contradiction -> overruledValues.add(contradiction.ownValue));
         long isolationCount = replicator.countIsolations();
         if (!isComplete && isolationCount > isolationCountAtLastCopy) {
             restartCopies();
@@ -197,15 +206,19 @@ final class FingerprintCopier {
         hasCompletePeer |= page.isComplete();
     }
 
-    private void recordContradictions(Endpoint peer, long[] keysAndValues) {
+    private void recordContradictions(Endpoint peer, FingerprintCopyPage page) {
+        long[] keysAndValues = page.keysAndValues();
         for (int index = 0; index < keysAndValues.length; index += 2) {
             long ownValue = tables.getFirst().get(keysAndValues[index]);
             long peerValue = keysAndValues[index + 1];
             if (ownValue != peerValue
                     && ownValue != FingerprintTable.ABSENT
                     && peerValue != FingerprintTable.CONTESTED) {
+                contradictions.add(new Contradiction(keysAndValues[index], ownValue, peerValue));
                 Set<Endpoint> opposingPeers = opposingPeersByValue.computeIfAbsent(ownValue, _ -> new HashSet<>());
-                if (opposingPeers.add(peer) && opposingPeers.size() == statesByPeer.size()) {
+                if (page.wasCompleteAtLoad()
+                        && opposingPeers.add(peer)
+                        && opposingPeers.size() == statesByPeer.size()) {
                     overruledValues.add(ownValue);
                 }
             }

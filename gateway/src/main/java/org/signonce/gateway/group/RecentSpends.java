@@ -36,6 +36,7 @@ public final class RecentSpends {
     private static final int REVERSAL_EVENT = -1;
 
     private static final int REVERSAL_RECEIPT_EVENT = -2;
+    private static final int REVERSED_ASSIGNMENT_EVENT = -3;
 
     private final Environment environment;
     private final GroupMembership membership;
@@ -45,6 +46,9 @@ public final class RecentSpends {
 
     /** The stored spends that pay no merchant. The key of such a claim equals its value. */
     private final FingerprintTable transfers = new FingerprintTable(MIN_TRANSFERS);
+
+    /** The assignments of which a member has {@linkplain #confirmAssignment confirmed} that they exclude every other. */
+    private final FingerprintTable confirmations = new FingerprintTable(MIN_PAYMENT_IDS);
 
     private final FingerprintReplicator replicator;
     private final FingerprintCopier copier;
@@ -60,9 +64,9 @@ public final class RecentSpends {
             FingerprintCopier.initialize(storage);
         }
         this.paymentIdLog = new FingerprintLog(environment, networkId, PAYMENT_ID_LOG_NAME, spendsByPaymentId);
-        this.replicator = new FingerprintReplicator(environment, membership, List.of(spendsByPaymentId, events));
-        this.copier = new FingerprintCopier(
-                environment, membership.listPeers(), List.of(spendsByPaymentId, events), paymentIdLog, replicator);
+        List<FingerprintTable> tables = List.of(spendsByPaymentId, events, confirmations);
+        this.replicator = new FingerprintReplicator(environment, membership, tables);
+        this.copier = new FingerprintCopier(environment, membership.listPeers(), tables, paymentIdLog, replicator);
     }
 
     public void start() {
@@ -95,7 +99,24 @@ public final class RecentSpends {
         return !copier.getOverruledValues().isEmpty();
     }
 
-    /** Returns whether all peers have assigned the payment ID of {@code spend} otherwise, and have never confirmed it. */
+    /** Returns true only if the group has accepted no recent spend for the payment ID of {@code spend}. */
+    public boolean isPaymentIdUnused(Spend spend) {
+        return isComplete()
+                && spend.isMerchantPayment()
+                && spendsByPaymentId.get(computePaymentKey(spend)) == FingerprintTable.ABSENT;
+    }
+
+    /**
+     * Tells the group that no other spend of this payment ID has been accepted. The assignment must be durable on two members, and the ID must
+     * have been {@linkplain #isPaymentIdUnused unused} before, because a majority with a rolled-back disk excludes nothing.
+     */
+    public void confirmAssignment(Spend spend) {
+        if (isComplete()) {
+            confirmations.putIfAbsent(computePaymentKey(spend), computeSpendValue(spend));
+        }
+    }
+
+    /** Returns whether a majority has assigned the payment ID of {@code spend} otherwise, and has never stored it. */
     public boolean isOverruled(Spend spend) {
         return copier.getOverruledValues().contains(computeSpendValue(spend));
     }
@@ -183,6 +204,16 @@ public final class RecentSpends {
     /** Notes that the ledger holds the reversals of {@code spends}. */
     public void addReversalReceipts(List<Spend> spends) {
         spends.forEach(spend -> addEvent(spend.id(), REVERSAL_RECEIPT_EVENT));
+        spends.stream()
+                .filter(this::isCharged)
+                .mapToLong(this::computeSpendValue)
+                .forEach(value -> events.putIfAbsent(mix(value, REVERSED_ASSIGNMENT_EVENT), value));
+        replicator.sendEntries();
+    }
+
+    /** Like {@link #hasReversalReceipt}, for a spend of which only the assigned {@code value} is known. */
+    boolean isAssignmentReversed(long value) {
+        return value != FingerprintTable.ABSENT && events.get(mix(value, REVERSED_ASSIGNMENT_EVENT)) == value;
     }
 
     public boolean hasReversalReceipt(Spend spend) {
@@ -236,7 +267,7 @@ public final class RecentSpends {
         return mix(mix(mix(key, paymentId.terminalId()), paymentId.nonceHigh()), paymentId.nonceLow());
     }
 
-    private long computeSpendValue(Spend spend) {
+    long computeSpendValue(Spend spend) {
         return mix(mix(seed, spend.id().word0()), spend.id().word1()) | 1;
     }
 

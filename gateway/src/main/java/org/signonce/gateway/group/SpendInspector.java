@@ -44,8 +44,10 @@ public final class SpendInspector {
     public enum Verdict {
         /** The spend has never been accepted, or is settled. For a payment ID: it belongs to another spend for good. */
         EXCLUDED,
-        /** The spend has been stored. For a payment ID: it belongs to this spend for good. */
+        /** The spend has been stored. For a payment ID: it belongs to this spend for good, or the ledger decides. */
         CHARGED,
+        /** The payment ID belongs to another spend, but a group that cannot be asked may have accepted this one. */
+        EXCLUDED_UNLESS_SETTLED,
         UNKNOWN
     }
 
@@ -131,7 +133,11 @@ public final class SpendInspector {
                 }
             }
         }
-        return verdict;
+        if (verdict != Verdict.EXCLUDED || members.containsAll(outdatedGateways)) {
+            return verdict;
+        }
+        long assignedValue = recentSpends.getAssignment(claims.getKey(index), claims.getValue(index));
+        return recentSpends.isAssignmentReversed(assignedValue) ? Verdict.CHARGED : Verdict.EXCLUDED_UNLESS_SETTLED;
     }
 
     private Verdict decideInOwnGroup(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {

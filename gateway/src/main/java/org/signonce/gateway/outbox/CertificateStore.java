@@ -115,6 +115,11 @@ public final class CertificateStore {
                 bundle -> outbox.append(partition, getTimeBoundMillis(), bundle, claims, onWritten));
     }
 
+    /** Returns whether a durable certificate of this process may have its payment ID on this gateway only. */
+    public boolean hasUncheckedClaims() {
+        return outbox.hasUncheckedClaims();
+    }
+
     public boolean isDiskStalled() {
         return outbox.isDiskStalled();
     }

@@ -258,6 +258,10 @@ public final class Outbox {
         return rebuilder != null && rebuilder.isComplete();
     }
 
+    boolean hasUncheckedClaims() {
+        return replicator.hasUncheckedClaims();
+    }
+
     boolean isDiskStalled() {
         return isDiskStalled;
     }

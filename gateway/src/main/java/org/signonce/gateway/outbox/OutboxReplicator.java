@@ -44,6 +44,7 @@ final class OutboxReplicator {
     private final Method<Heartbeat, Empty> heartbeatMethod;
     private final List<Peer> peers;
     private final int requiredSiteCount;
+    private boolean hasUncheckedClaims;
 
     private static final class Peer {
         final Endpoint endpoint;
@@ -74,6 +75,10 @@ final class OutboxReplicator {
     /** Returns whether a new record can be expected to get its copies. */
     boolean isAvailable() {
         return peers.isEmpty() || countReachablePeers() > 0;
+    }
+
+    boolean hasUncheckedClaims() {
+        return hasUncheckedClaims;
     }
 
     /** Counts only the peers in other sites. */
@@ -216,6 +221,7 @@ final class OutboxReplicator {
                         && failure.code() == ErrorCode.UNKNOWN_METHOD
                         && conflicts.isEmpty()) {
                     // The check is off until the peer is upgraded. The peer still gets the IDs in the background.
+                    hasUncheckedClaims = true;
                     sendWithoutClaims(peer);
                 } else {
                     finishWrite(peer.site, recordResult(peer, result));

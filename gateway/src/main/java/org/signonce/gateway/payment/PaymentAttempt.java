@@ -85,6 +85,9 @@ final class PaymentAttempt implements CertificateRequest {
     /** Whether the attempt has looked its payment ID up on the ledger. It is queued only if that succeeds. */
     boolean hasFetchedPaymentId;
 
+    /** Whether the payment ID was unused in the group until this attempt assigned it. */
+    boolean isFirstAssignment;
+
     private final int extraVotes;
     private final List<PaymentListener> listeners = new ArrayList<>(1);
     private State state;

@@ -12,6 +12,7 @@ import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.group.EarlyReversals;
 import org.signonce.gateway.group.GroupStateSynchronizer;
 import org.signonce.gateway.group.MerchantRegistry;
+import org.signonce.gateway.group.PaymentIdChecker;
 import org.signonce.gateway.group.PaymentIdFetcher;
 import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.outbox.CertificateStore;
@@ -55,6 +56,7 @@ public final class PaymentService {
     private final MerchantRegistry merchants;
     private final GroupStateSynchronizer groupState;
     private final PaymentIdFetcher paymentIds;
+    private final PaymentIdChecker paymentIdChecker;
     private final RetryResolver retries;
     private final PaymentMetrics metrics;
     private final RecentConflicts conflicts = new RecentConflicts();
@@ -84,6 +86,7 @@ public final class PaymentService {
             MerchantRegistry merchants,
             GroupStateSynchronizer groupState,
             PaymentIdFetcher paymentIds,
+            PaymentIdChecker paymentIdChecker,
             RetryResolver retries) {
         this.environment = environment;
         this.config = config;
@@ -96,6 +99,7 @@ public final class PaymentService {
         this.merchants = merchants;
         this.groupState = groupState;
         this.paymentIds = paymentIds;
+        this.paymentIdChecker = paymentIdChecker;
         this.retries = retries;
         this.metrics = new PaymentMetrics(environment.getMetrics());
     }
@@ -284,7 +288,7 @@ public final class PaymentService {
                     batch,
                     CollectionPurpose.ACCEPTANCE,
                     Duration.ofMillis(latestDeadlineMillis - nowMillis),
-                    decided -> storeCertified(decided, running));
+                    decided -> running.paymentIdCheck.awaitAnswers(() -> storeCertified(decided, running)));
         }
     }
 
@@ -305,6 +309,9 @@ public final class PaymentService {
                 }
                 case CollectionResult.Certified<PaymentAttempt> _
                 when isLate -> finishAttempt(attempt, attempt.getTimeoutOutcome(), nowMillis);
+                case CollectionResult.Certified<PaymentAttempt> _
+                when running.paymentIdCheck.isContradicted(attempt.getPayment().spend()) ->
+                    finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID), nowMillis);
                 case CollectionResult.Certified<PaymentAttempt> quorum -> {
                     if (tryBeginStoring(attempt, quorum.certificate(), timeCheck, nowMillis)) {
                         certified.add(quorum);
@@ -334,6 +341,7 @@ public final class PaymentService {
                     attempt.hasFetchedPaymentId || !paymentIds.needsFetch(spend), RefusalCode.UNAVAILABLE);
         }
         if (validation instanceof Validation.Valid) {
+            attempt.isFirstAssignment = recentSpends.isPaymentIdUnused(spend);
             validation = Validation.require(recentSpends.tryAssignPaymentId(spend), RefusalCode.WRONG_PAYMENT_ID);
         }
         if (validation instanceof Validation.Refused(RefusalCode refusal)) {
@@ -350,6 +358,11 @@ public final class PaymentService {
         long nowMillis = environment.getMonotonicMillis();
         Receiver.TimeCheck timeCheck = createTimeCheck();
         for (PaymentAttempt attempt : stored) {
+            if (result == CertificateStore.Result.DURABLE
+                    && attempt.isFirstAssignment
+                    && !certificates.hasUncheckedClaims()) {
+                recentSpends.confirmAssignment(attempt.getPayment().spend());
+            }
             PaymentOutcome outcome = PaymentOutcome.PENDING;
             if (result == CertificateStore.Result.DISCARDED) {
                 outcome = PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
@@ -412,16 +425,20 @@ public final class PaymentService {
     /** Tracks the attempts of one batch to their end, with one timer for all deadlines. */
     private final class RunningBatch {
         private final PaymentQueue.Batch batch;
+        private final PaymentIdChecker.Check paymentIdCheck;
         private Cancellable timer = Cancellable.NONE;
 
         RunningBatch(PaymentQueue.Batch batch) {
             this.batch = batch;
+            this.paymentIdCheck = paymentIdChecker.startCheck(
+                    batch.attempts.stream().map(attempt -> attempt.getPayment().spend()));
         }
 
         void finishAttempts(List<PaymentAttempt> finished) {
             batch.finishAttempts(finished);
             if (batch.isFinished()) {
                 timer.cancel();
+                paymentIdCheck.close();
             }
         }
 

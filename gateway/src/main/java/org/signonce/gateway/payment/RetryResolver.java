@@ -121,7 +121,7 @@ public final class RetryResolver {
 
         private final Consumer<PaymentOutcome> callback;
         private Cancellable timer = Cancellable.NONE;
-        private boolean areOutboxesInspected;
+        private boolean isExcludedUnlessSettled;
         private boolean isFinished;
 
         Lookup(
@@ -149,7 +149,10 @@ public final class RetryResolver {
 
         void start() {
             if (refusal == RefusalCode.WRONG_PAYMENT_ID) {
-                resolvePaymentId(() -> queue.queueLookup(this));
+                resolvePaymentId(() -> queue.queueLookup(this), () -> {
+                    isExcludedUnlessSettled = true;
+                    queue.queueLookup(this);
+                });
             } else {
                 queue.queueLookup(this);
             }
@@ -186,19 +189,19 @@ public final class RetryResolver {
         /** A certificate leaves the outboxes only for the ledger, so the ledger is asked again after them. */
         void handleUnknownSpend() {
             boolean maySucceedLater = refusal == RefusalCode.REVERSED
-                    || refusal == RefusalCode.WRONG_PAYMENT_ID
+                    || (refusal == RefusalCode.WRONG_PAYMENT_ID && !isExcludedUnlessSettled)
                     || (refusal == RefusalCode.LOCK_EXPIRED
                             && basis == Basis.GATEWAY
                             && !receiver.isExpiryFinal(request.payment()));
             if (maySucceedLater || basis == Basis.CONTRADICTION || recentSpends.isCharged(getSpend())) {
                 finish(getUnresolvedOutcome());
-            } else if (areOutboxesInspected) {
+            } else if (isExcludedUnlessSettled) {
                 finish(PaymentOutcome.ofRefusal(refusal));
             } else if (!isFinished) {
                 inspector.inspectOutboxes(getSpend(), verdict -> {
-                    areOutboxesInspected = true;
+                    isExcludedUnlessSettled = true;
                     switch (verdict) {
-                        case EXCLUDED -> queue.queueLookup(this);
+                        case EXCLUDED, EXCLUDED_UNLESS_SETTLED -> queue.queueLookup(this);
                         case CHARGED, UNKNOWN -> finish(PaymentOutcome.PENDING);
                     }
                 });
@@ -209,17 +212,18 @@ public final class RetryResolver {
             Runnable accept = () ->
                     finish(recentSpends.isReversed(getSpend()) ? PaymentOutcome.PENDING : PaymentOutcome.ACCEPTED);
             if (recentSpends.isPaymentIdTaken(getSpend())) {
-                resolvePaymentId(accept);
+                resolvePaymentId(accept, () -> finish(PaymentOutcome.PENDING));
             } else {
                 accept.run();
             }
         }
 
-        private void resolvePaymentId(Runnable onCharged) {
+        private void resolvePaymentId(Runnable onCharged, Runnable onExcludedUnlessSettled) {
             inspector.inspectPaymentId(getSpend(), verdict -> {
                 switch (verdict) {
                     case EXCLUDED -> finish(PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
                     case CHARGED -> onCharged.run();
+                    case EXCLUDED_UNLESS_SETTLED -> onExcludedUnlessSettled.run();
                     case UNKNOWN -> finish(PaymentOutcome.PENDING);
                 }
             });
