@@ -287,7 +287,7 @@ public final class GatewayNode implements Node {
         }
         return components.certificateOutbox.isRebuilt() && components.completionOutbox.isRebuilt()
                 ? null
-                : "copying the outboxes of the other gateways; a new disk needs all of them";
+                : "copying the outboxes of the other gateways; a new or damaged disk needs all of them";
     }
 
     @Override

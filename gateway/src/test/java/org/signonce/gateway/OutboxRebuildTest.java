@@ -15,6 +15,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome.State;
+import org.signonce.runtime.simulated.SimulatedDisk;
 
 /** Disks are replaced one at a time while work exists only in the outboxes. */
 class OutboxRebuildTest {
@@ -48,6 +49,34 @@ class OutboxRebuildTest {
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
         assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
         assertThat(fixture.gateways)
+                .allSatisfy(gateway -> assertThat(gateway.getStatus())
+                        .containsEntry("outbox_entries", 0)
+                        .containsEntry("completion_entries", 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void certificatesAndCompletionsOutlastDamageToRecoveredEntries(int damagedIndex) {
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0, 1, 2);
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payer.signPayment()));
+        fixture.stopLedger();
+        fixture.setBehavior(Behavior.HONEST, 0, 1, 2);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.restartGateway(0, false);
+        fixture.runBatches(3);
+
+        SimulatedDisk disk = fixture.gatewayMachines.get(damagedIndex).getDisk();
+        disk.listFiles().stream()
+                .filter(name -> name.matches("(certificates|completions)\\..*log"))
+                .forEach(name -> disk.corruptByte(name, 100));
+        fixture.runBatches(3);
+        fixture.startLedger();
+        fixture.runBatches(8);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+        assertThat(fixture.gateways)
+                .allMatch(GatewayNode::isReady)
                 .allSatisfy(gateway -> assertThat(gateway.getStatus())
                         .containsEntry("outbox_entries", 0)
                         .containsEntry("completion_entries", 0));

@@ -22,14 +22,18 @@ import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.rpc.Responder;
-import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.CorruptDataException;
+import org.signonce.runtime.storage.RepairableLog;
 import org.signonce.runtime.storage.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A durable queue of work that survives the loss of any one gateway of a group, disk included. Each record is passed to
  * a {@link Processor} at least once: on the gateway that created it or, if that one fails, on one that holds a copy.
  */
 public final class Outbox {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
     private static final String COPYING_MESSAGE = "the gateway is copying the payment IDs";
 
@@ -41,11 +45,10 @@ public final class Outbox {
     private final OutboxReplicator replicator;
     private final RecentSpends recentSpends;
     private final long takeoverDelayMillis;
-    private final long incarnation;
-
     private final List<Endpoint> peers;
+    private final OutboxRebuilder rebuilder;
     private @Nullable Processor processor;
-    private @Nullable OutboxRebuilder rebuilder;
+    private long incarnation;
     private long nextSequence;
     private long lastTickMillis;
     private boolean isDiskStalled;
@@ -86,12 +89,14 @@ public final class Outbox {
         this.environment = environment;
         this.kind = kind;
         this.peers = List.copyOf(sitesByPeer.keySet());
-        RecordLog log = environment.getStorage().openLog(kind.getLogName());
-        this.store = new OutboxStore(environment, networkId, log, indexCapacity, this::handleIndexedEntry);
+        RepairableLog log = environment.getStorage().openLogForRepair(kind.getLogName());
+        this.store = new OutboxStore(
+                environment, networkId, log, indexCapacity, this::handleIndexedEntry, this::handleDamage);
         this.capacity = new OutboxCapacity(environment, store, config.maxOutboxBytes());
         this.replicator = new OutboxReplicator(environment, kind, sitesByPeer);
         this.takeoverDelayMillis = config.takeoverDelayMillis();
         this.incarnation = environment.getRandom().nextLong();
+        this.rebuilder = new OutboxRebuilder(environment, kind, store, capacity, peers, incarnation);
         Counter takeovers = environment
                 .getMetrics()
                 .getCounter(
@@ -144,7 +149,6 @@ public final class Outbox {
         }
         network.register(
                 kind.createHeartbeatMethod(), (_, heartbeat, responder) -> handleHeartbeat(heartbeat, responder));
-        rebuilder = new OutboxRebuilder(environment, kind, store, capacity, peers, incarnation);
         rebuilder.start();
         registerGauge("entries", "Unfinished outbox entries, with copies held for peers.", store::getRecordCount);
         registerGauge("bytes", "Log bytes from the oldest unfinished entry on.", store::getRetainedBytes);
@@ -187,7 +191,7 @@ public final class Outbox {
                 }
             } else {
                 boolean isDiscarded = store.discard(entry);
-                ownSpilledCount -= isDiscarded && isSpilled ? 1 : 0;
+                ownSpilledCount -= isDiscarded && isSpilled && record.incarnation() == incarnation ? 1 : 0;
                 boolean mayHaveCopy = result.mayHaveCopy() || !isDiscarded || store.getExportCount() != exportCount;
                 store.awaitDurable(() -> callback.accept(new WriteResult(false, result.conflicts(), mayHaveCopy)));
             }
@@ -230,9 +234,12 @@ public final class Outbox {
         store.discard(entry);
     }
 
-    /** Passes the payload of an unreleased entry to {@code callback}, possibly inside this call. */
-    public void readPayload(OutboxEntry entry, Consumer<byte[]> callback) {
-        store.readPayload(entry, callback);
+    /**
+     * Passes the payload of an unreleased entry to {@code callback}, possibly inside this call. If it is damaged, {@code onDamaged} runs
+     * instead, and the caller forgets the entry: a peer's copy replaces it.
+     */
+    public void readPayload(OutboxEntry entry, Consumer<byte[]> callback, Runnable onDamaged) {
+        store.readPayload(entry, callback, onDamaged);
     }
 
     /** Marks the work of {@code entry} as finished, here and on the peers. */
@@ -255,7 +262,7 @@ public final class Outbox {
 
     /** Returns whether this disk holds its share of the group's records, so that another disk may be replaced. */
     public boolean isRebuilt() {
-        return rebuilder != null && rebuilder.isComplete();
+        return rebuilder.isComplete();
     }
 
     boolean hasUncheckedClaims() {
@@ -306,6 +313,18 @@ public final class Outbox {
         store.awaitDurable(onFlushed);
     }
 
+    /** A heartbeat would report the dropped records as finished. With a new incarnation the peers take them over, as after a crash. */
+    private void handleDamage(long position) {
+        String message = "log %s is damaged at position %d".formatted(kind.getLogName(), position);
+        if (peers.isEmpty()) {
+            throw new CorruptDataException(message);
+        }
+        LOGGER.error("{}; using the peers' copies of its records", message);
+        incarnation = environment.getRandom().nextLong();
+        ownSpilledCount = 0;
+        rebuilder.recordDamage(incarnation);
+    }
+
     private void handleIndexedEntry(OutboxEntry entry) {
         if (entry.id.incarnation() == incarnation) {
             ownSpilledCount--;
@@ -346,8 +365,7 @@ public final class Outbox {
         // Both holders of a completion may be cut off from the guarantors. Certificates have relays instead.
         if (kind == OutboxKind.COMPLETIONS
                 && heartbeat.isStalled()
-                && !getProcessor().isStalled()
-                && rebuilder != null) {
+                && !getProcessor().isStalled()) {
             rebuilder.copyNewRecords();
         }
         if (isCopyingPaymentIds()) {
@@ -381,6 +399,7 @@ public final class Outbox {
         }
         store.writeCheckpoint();
         store.loadSpilledRecords();
+        rebuilder.repeatCopiesAfterDamage();
         // The age of the certificates' backlog is that of the first record, so they keep their order.
         if (kind == OutboxKind.COMPLETIONS && !store.isWriteQueueFull()) {
             store.compactLog(capacity.getCompactionThresholdBytes());

@@ -10,6 +10,7 @@ public final class OutboxEntry {
     final Origin origin;
     byte @Nullable [] cachedPayload;
     boolean isReleased;
+    boolean isDamaged;
 
     private final int route;
     private final int payloadBytes;

@@ -2,8 +2,10 @@ package org.signonce.gateway.outbox;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -24,7 +26,6 @@ final class OutboxRebuilder {
     private final Environment environment;
     private final OutboxStore store;
     private final OutboxCapacity capacity;
-    private final long incarnation;
     private final Method<OutboxCopyRequest, OutboxCopyPage> copyMethod;
     private final String markerName;
     private final Map<Endpoint, PeerState> statesByPeer = new LinkedHashMap<>();
@@ -32,6 +33,11 @@ final class OutboxRebuilder {
     /** Where the copy from each peer has ended. A peer has no entry while a copy runs. */
     private final Map<Endpoint, OutboxCopyPage> lastPagesByPeer = new LinkedHashMap<>();
 
+    /** The peers from which no copy has started since damaged records were dropped. */
+    private final Set<Endpoint> stalePeers = new LinkedHashSet<>();
+
+    private long incarnation;
+    private boolean hasDroppedRecords;
     private boolean isDiskNew;
     private boolean isGroupNew;
 
@@ -65,6 +71,7 @@ final class OutboxRebuilder {
     }
 
     void start() {
+        stalePeers.clear();
         environment.getNetwork().register(copyMethod, (_, request, responder) -> handleRequest(request, responder));
         OutboxCopyRequest firstRequest = new OutboxCopyRequest(0, 0, store.collectHeldIds());
         statesByPeer.keySet().forEach(peer -> requestPage(peer, firstRequest));
@@ -72,11 +79,32 @@ final class OutboxRebuilder {
 
     /**
      * Returns whether the disk of another member may be replaced. A new disk needs the records of all peers, unless a
-     * peer's disk is new as well, as in a new group. Any other disk does not wait for a peer that is down.
+     * peer's disk is new as well, as in a new group. So does a disk with damaged records. Any other does not wait for a peer that is down.
      */
     boolean isComplete() {
-        return !statesByPeer.containsValue(PeerState.COPYING)
-                && (!isDiskNew || isGroupNew || !statesByPeer.containsValue(PeerState.FAILING));
+        boolean needsAllPeers = hasDroppedRecords || (isDiskNew && !isGroupNew);
+        return stalePeers.isEmpty()
+                && !statesByPeer.containsValue(PeerState.COPYING)
+                && !(needsAllPeers && statesByPeer.containsValue(PeerState.FAILING));
+    }
+
+    void recordDamage(long newIncarnation) {
+        incarnation = newIncarnation;
+        hasDroppedRecords = true;
+        stalePeers.addAll(statesByPeer.keySet());
+    }
+
+    /** Waits for the end of a spill, during which the store still counts the dropped records as held. It must be called periodically. */
+    void repeatCopiesAfterDamage() {
+        for (Endpoint peer : List.copyOf(stalePeers)) {
+            if (!store.hasSpilledRecords()
+                    && statesByPeer.get(peer) == PeerState.COPIED
+                    && lastPagesByPeer.remove(peer) != null) {
+                stalePeers.remove(peer);
+                statesByPeer.put(peer, PeerState.COPYING);
+                requestPage(peer, new OutboxCopyRequest(0, 0, store.collectHeldIds()));
+            }
+        }
     }
 
     /** Copies the unfinished records that the peers have logged since the last copy. */

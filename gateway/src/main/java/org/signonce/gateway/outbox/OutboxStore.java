@@ -9,12 +9,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.RecordLog;
+import org.signonce.runtime.storage.RepairableLog;
 
 /**
  * The log of one outbox, with this gateway's own records and the copies that it holds for peers.
@@ -40,11 +42,12 @@ final class OutboxStore {
 
     private final Environment environment;
     private final NetworkId networkId;
-    private final RecordLog log;
+    private final RepairableLog log;
     private final int indexCapacity;
     private final StallDetector writeStall = new StallDetector();
     private final StallDetector readStall = new StallDetector();
     private final Consumer<OutboxEntry> indexListener;
+    private final LongConsumer damageListener;
     private final TreeMap<Long, OutboxEntry> entriesByPosition = new TreeMap<>();
     private final TreeMap<RecordId, OutboxEntry> entriesById = new TreeMap<>();
 
@@ -64,6 +67,7 @@ final class OutboxStore {
     private @Nullable OutboxEntry spillBoundary;
 
     private long spillPosition;
+    private long lastSpilledPosition;
     private long spilledCount;
     private long finishedReadCount;
     private boolean isLoading;
@@ -79,25 +83,30 @@ final class OutboxStore {
     /** The position after the newest record that a compaction has moved. No copy may end before it. */
     private long movedEndPosition;
 
-    /** {@code indexListener} receives each entry that enters the index, except through {@link #appendOwn}. */
+    /**
+     * @param indexListener receives each entry that enters the index, except through {@link #appendOwn}
+     * @param damageListener receives the position of damaged records that this store drops, although they may be unfinished
+     */
     OutboxStore(
             Environment environment,
             NetworkId networkId,
-            RecordLog log,
+            RepairableLog log,
             int indexCapacity,
-            Consumer<OutboxEntry> indexListener) {
+            Consumer<OutboxEntry> indexListener,
+            LongConsumer damageListener) {
         this.environment = environment;
         this.networkId = networkId;
         this.log = log;
         this.indexCapacity = indexCapacity;
         this.indexListener = indexListener;
+        this.damageListener = damageListener;
     }
 
     /** Replays the log twice, because checkpoints and discards follow the records that they name. */
     void recoverEntries() {
         TreeSet<Long> discardedPositions = new TreeSet<>();
         checkpointPosition = log.getStartPosition();
-        log.replay(log.getStartPosition(), logged -> {
+        log.replayIntact(log.getStartPosition(), logged -> {
             switch (decodeEntry(logged.payload())) {
                 case OutboxLogEntry.Addition _ -> {}
                 case OutboxLogEntry.Discard(long position) -> discardedPositions.add(position);
@@ -109,7 +118,11 @@ final class OutboxStore {
             }
         });
         recordEndPosition = checkpointPosition;
-        log.replay(checkpointPosition, logged -> {
+        long[] intactEndPosition = {checkpointPosition};
+        log.replayIntact(checkpointPosition, logged -> {
+            if (logged.position() == intactEndPosition[0]) {
+                intactEndPosition[0] = logged.getNextPosition();
+            }
             if (decodeEntry(logged.payload()) instanceof OutboxLogEntry.Addition(OutboxRecord record)) {
                 recordEndPosition = logged.getNextPosition();
                 // The log holds a record twice if it arrived again after its release.
@@ -120,6 +133,9 @@ final class OutboxStore {
                 }
             }
         });
+        if (intactEndPosition[0] < log.getDurablePosition()) {
+            damageListener.accept(intactEndPosition[0]);
+        }
         log.deleteBefore(checkpointPosition);
     }
 
@@ -192,31 +208,51 @@ final class OutboxStore {
         isLoading = true;
         scanLog(spillPosition, scanned -> {
             isLoading = false;
-            for (RecordLog.Entry logged : scanned) {
+            for (RecordLog.Entry logged : scanned.entries()) {
+                skipDamagedRecords(logged.position());
                 if (logged.position() == spillPosition && canLoadRecord()) {
                     loadRecord(logged);
                 }
             }
-            if (!scanned.isEmpty()) {
+            skipDamagedRecords(scanned.endPosition());
+            if (!scanned.entries().isEmpty()) {
                 loadSpilledRecords();
             }
         });
     }
 
-    /** Passes the payload to {@code callback}, inside this call if it is cached. */
-    void readPayload(OutboxEntry entry, Consumer<byte[]> callback) {
+    /** Passes the payload to {@code callback}, inside this call if it is cached. If it is damaged, drops the entry and runs {@code onDamaged}. */
+    void readPayload(OutboxEntry entry, Consumer<byte[]> callback, Runnable onDamaged) {
+        Long position = entry.position;
         if (entry.cachedPayload != null) {
             callback.accept(entry.cachedPayload);
             return;
         }
-        Long position = entry.position;
+        if (entry.isDamaged) {
+            environment.execute(onDamaged);
+            return;
+        }
         readPositions.add(position);
-        log.read(position, bytes -> {
+        Runnable read = () -> log.scanIntact(position, 1, scanned -> {
             finishedReadCount++;
             readPositions.remove(position);
-            callback.accept(
-                    ((OutboxLogEntry.Addition) decodeEntry(bytes)).record().payload());
+            if (scanned.entries().isEmpty()) {
+                damageListener.accept(position);
+                entry.isDamaged = true;
+                release(entry);
+                onDamaged.run();
+            } else {
+                callback.accept(((OutboxLogEntry.Addition)
+                                decodeEntry(scanned.entries().getFirst().payload()))
+                        .record()
+                        .payload());
+            }
         });
+        if (position < log.getDurablePosition()) {
+            read.run();
+        } else {
+            log.awaitDurable(read);
+        }
     }
 
     /** Moves the oldest entries to the end of the log, if it retains over {@code minBytes} and most of that is finished. */
@@ -225,7 +261,7 @@ final class OutboxStore {
             for (OutboxEntry entry : entriesByPosition.values().stream()
                     .limit(MAX_MOVES_PER_COMPACTION)
                     .toList()) {
-                readPayload(entry, payload -> moveEntry(entry, payload));
+                readPayload(entry, payload -> moveEntry(entry, payload), () -> {});
             }
         }
     }
@@ -256,13 +292,13 @@ final class OutboxStore {
         scanLog(startPosition, scanned -> {
             exportCount++;
             List<OutboxRecord> records = new ArrayList<>();
-            for (RecordLog.Entry logged : scanned) {
+            for (RecordLog.Entry logged : scanned.entries()) {
                 if (isUnfinished(logged.position())
                         && decodeEntry(logged.payload()) instanceof OutboxLogEntry.Addition(OutboxRecord record)) {
                     records.add(record);
                 }
             }
-            long nextPosition = scanned.isEmpty() ? 0 : scanned.getLast().getNextPosition();
+            long nextPosition = scanned.endPosition();
             callback.accept(new Page(records, nextPosition, nextPosition >= Math.max(endPosition, movedEndPosition)));
         });
     }
@@ -377,6 +413,7 @@ final class OutboxStore {
             spillPosition = entry.position;
             spillBoundary = entry;
         }
+        lastSpilledPosition = entry.position;
         spilledIds.add(entry.id);
     }
 
@@ -404,10 +441,27 @@ final class OutboxStore {
                 indexListener.accept(entry);
             }
         }
+        endSpillIfLoaded();
     }
 
+    /** Requires that no intact record lies between {@code spillPosition} and {@code nextPosition}. */
+    private void skipDamagedRecords(long nextPosition) {
+        if (spillPosition < nextPosition && canLoadRecord()) {
+            damageListener.accept(spillPosition);
+            undecidedPositions.removeIf(position -> position < nextPosition);
+            spillPosition = nextPosition;
+            endSpillIfLoaded();
+        }
+    }
+
+    /** Only the scan ends a spill, because the count includes any number of damaged records. */
     private void decrementSpilledCount() {
-        if (--spilledCount == 0) {
+        spilledCount = Math.max(1, spilledCount - 1);
+    }
+
+    private void endSpillIfLoaded() {
+        if (spillPosition > lastSpilledPosition) {
+            spilledCount = 0;
             spillBoundary = null;
             spilledIds.clear();
             skippedPositions.clear();
@@ -425,9 +479,9 @@ final class OutboxStore {
         return spilledCount == 0 ? indexedPosition : Math.min(indexedPosition, Math.max(spillPosition, minPosition));
     }
 
-    private void scanLog(long position, Consumer<List<RecordLog.Entry>> callback) {
+    private void scanLog(long position, Consumer<RepairableLog.IntactRecords> callback) {
         scanCount++;
-        log.scan(position, SCAN_BYTES, scanned -> {
+        log.scanIntact(position, SCAN_BYTES, scanned -> {
             finishedReadCount++;
             scanCount--;
             // Consecutive scans would prevent every periodic checkpoint.

@@ -70,7 +70,7 @@ public final class CertificateSubmitter implements Outbox.Processor {
     @Override
     public void processEntry(OutboxEntry entry) {
         if (entry.isRecovered() && recentSpends.hasOverruledSpends()) {
-            outbox.readPayload(entry, bundle -> removeOverruledSpends(entry, bundle));
+            outbox.readPayload(entry, bundle -> removeOverruledSpends(entry, bundle), () -> {});
         } else {
             submitters.get(entry.getRoute()).addEntry(entry);
         }

@@ -101,10 +101,19 @@ final class PartitionSubmitter {
 
     private void readPayloads(List<OutboxEntry> taken, List<byte[]> payloads) {
         if (payloads.size() < taken.size()) {
-            outbox.readPayload(taken.get(payloads.size()), payload -> {
-                payloads.add(payload);
-                readPayloads(taken, payloads);
-            });
+            outbox.readPayload(
+                    taken.get(payloads.size()),
+                    payload -> {
+                        payloads.add(payload);
+                        readPayloads(taken, payloads);
+                    },
+                    () -> {
+                        taken.remove(payloads.size());
+                        readPayloads(taken, payloads);
+                    });
+        } else if (taken.isEmpty()) {
+            callCount--;
+            submitEntries();
         } else if (taken.size() == 1) {
             sendSubmission(taken, payloads, new Submission(payloads.getFirst(), List.of()));
         } else {

@@ -40,8 +40,8 @@ import org.signonce.protocol.crypto.Signature;
  *
  * VOTING to
  *     WAITING    it is stored, and the round has met an {@link Obstacle}
- *     FINISHED   its certificate is durable or on the ledger, its coins are consumed, its lock has expired, or it is a
- *                finality check
+ *     FINISHED   its certificate is durable or on the ledger, its coins are consumed, its lock has expired, its entry is
+ *                damaged, or it is a finality check
  * </pre>
  *
  * A request is answered from WAITING on. One that awaits finality is answered once k guarantors have marked the spend and

@@ -148,23 +148,30 @@ final class SpendCompleter implements Outbox.Processor {
         });
     }
 
-    /** Passes the spends of {@code entries} to {@code callback} in any order, after this call unless there is no entry. */
+    /** Passes the spends of the intact {@code entries} to {@code callback} in any order, after this call unless there is no entry. */
     private void readSpends(List<OutboxEntry> entries, Consumer<List<ReversedSpend>> callback) {
         if (entries.isEmpty()) {
             callback.accept(List.of());
         }
         List<byte[]> payloads = new ArrayList<>();
+        int[] remainingCount = {entries.size()};
+        Runnable onRead = () -> {
+            if (--remainingCount[0] == 0) {
+                environment.offload(
+                        () -> payloads.stream()
+                                .flatMap(bytes -> CompletionBatch.CODEC.decode(networkId, bytes).spends().stream())
+                                .toList(),
+                        callback);
+            }
+        };
         for (OutboxEntry entry : entries) {
-            outbox.readPayload(entry, payload -> {
-                payloads.add(payload);
-                if (payloads.size() == entries.size()) {
-                    environment.offload(
-                            () -> payloads.stream()
-                                    .flatMap(bytes -> CompletionBatch.CODEC.decode(networkId, bytes).spends().stream())
-                                    .toList(),
-                            callback);
-                }
-            });
+            outbox.readPayload(
+                    entry,
+                    payload -> {
+                        payloads.add(payload);
+                        onRead.run();
+                    },
+                    onRead);
         }
     }
 
@@ -278,10 +285,18 @@ final class SpendCompleter implements Outbox.Processor {
             }
             readSpends(List.copyOf(entries), spends -> {
                 spends.forEach(spend -> spendsByKey.put(new Reversal.Key(spend.signedSpend()), spend));
-                round.start(reversals.stream()
-                        .map(reversal -> new CompletionRound.Item(
-                                reversal, Objects.requireNonNull(spendsByKey.get(reversal.key))))
-                        .toList());
+                List<CompletionRound.Item> items = new ArrayList<>();
+                for (Reversal reversal : reversals) {
+                    ReversedSpend spend = spendsByKey.get(reversal.key);
+                    if (spend == null) {
+                        finishReversal(reversal, false);
+                    } else {
+                        items.add(new CompletionRound.Item(reversal, spend));
+                    }
+                }
+                if (!items.isEmpty()) {
+                    round.start(items);
+                }
             });
         }
 

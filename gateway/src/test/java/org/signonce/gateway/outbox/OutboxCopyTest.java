@@ -10,14 +10,15 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.simulated.Simulation;
+import org.signonce.runtime.storage.RepairableLog;
 
 class OutboxCopyTest {
     private final NetworkId networkId = new NetworkId(Hash.ZERO);
     private final Simulation simulation = new Simulation(1, networkId);
     private final Environment environment =
             simulation.addClientMachine("gateway").boot();
-    private final OutboxStore store =
-            new OutboxStore(environment, networkId, environment.getStorage().createLog("outbox"), 32, _ -> {});
+    private final OutboxStore store = new OutboxStore(
+            environment, networkId, (RepairableLog) environment.getStorage().createLog("outbox"), 32, _ -> {}, _ -> {});
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -2,7 +2,6 @@ package org.signonce.gateway.outbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.group.GroupMembership;
@@ -95,10 +95,13 @@ class OutboxSpillTest {
         private void submitEntries() {
             while (!isStalled() && !entries.isEmpty()) {
                 OutboxEntry entry = entries.removeLast();
-                outbox.readPayload(entry, payload -> {
-                    processedNumbers.add(ByteBuffer.wrap(payload).getInt());
-                    outbox.release(entry);
-                });
+                outbox.readPayload(
+                        entry,
+                        payload -> {
+                            processedNumbers.add(ByteBuffer.wrap(payload).getInt());
+                            outbox.release(entry);
+                        },
+                        () -> {});
             }
             environment.schedule(Duration.ofMillis(10), this::submitEntries);
         }
@@ -227,9 +230,63 @@ class OutboxSpillTest {
 
         Throwable halt = catchThrowable(() -> simulation.runFor(Duration.ofMinutes(1)));
 
-        expectFailure(
-                "a gateway halts on a damaged outbox entry of which a peer has a copy",
-                () -> assertThat(halt).isNull());
+        assertThat(halt).isNull();
+        assertDrained();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "20, false", "20, true"})
+    void damagedRecordsAreCopiedFromPeersThatCannotProcessThem(int firstSegmentIndex, boolean restarts) {
+        startGroup(8);
+        appendRecords(10 * INDEX_CAPACITY, 2);
+        corruptLog(members.getFirst(), firstSegmentIndex);
+        if (restarts) {
+            members.getFirst().restart(false);
+        }
+        members.subList(1, 3).forEach(member -> member.isCutOff = true);
+
+        isLedgerUp = true;
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(new HashSet<>(processedNumbers)).isEqualTo(durableNumbers);
+        members.forEach(member -> member.isCutOff = false);
+        appendRecords(10, 2);
+        assertDrained();
+        awaitRebuilt();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWithDamagedRecordsIsNotRebuiltWhileAPeerIsDown(boolean restarts) {
+        startGroup(9);
+        appendRecords(10 * INDEX_CAPACITY, 2);
+        members.get(1).machine.kill();
+        corruptLog(members.getFirst(), 0);
+        if (restarts) {
+            members.getFirst().restart(false);
+        }
+        isLedgerUp = true;
+        simulation.runFor(Duration.ofMinutes(1));
+        assertThat(members.getFirst().outbox.isRebuilt()).isFalse();
+
+        members.get(1).restart(false);
+
+        awaitRebuilt();
+        assertDrained();
+    }
+
+    /** Damages the payload of a first record, and the following segments from one record header to their ends. */
+    private static void corruptLog(Member member, int firstSegmentIndex) {
+        SimulatedDisk disk = member.machine.getDisk();
+        List<String> segments = disk.listFiles().stream()
+                .filter(name -> name.matches("certificates\\..*log"))
+                .sorted()
+                .skip(firstSegmentIndex)
+                .toList();
+        disk.corruptByte(segments.getFirst(), PAYLOAD_BYTES / 2);
+        segments.subList(1, 3)
+                .forEach(name ->
+                        IntStream.range(30, disk.getFileSize(name)).forEach(offset -> disk.corruptByte(name, offset)));
     }
 
     private void startGroup(long seed) {

@@ -159,6 +159,11 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
 
     /** Returns the first valid record of a group commit that starts after {@code endPosition}, or -1. */
     long findLaterCommit(long endPosition, long limitPosition) throws IOException {
+        return findLaterRecord(endPosition, endPosition + 1, limitPosition);
+    }
+
+    /** Returns the first valid record after {@code endPosition} whose group commit starts at {@code minGroupPosition} or later, or -1. */
+    long findLaterRecord(long endPosition, long minGroupPosition, long limitPosition) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(limitPosition - endPosition, 0, SEARCH_BUFFER_BYTES));
         int stride = SEARCH_BUFFER_BYTES - RECORD_HEADER_BYTES;
         for (long base = endPosition + 1; base < limitPosition; base += stride) {
@@ -166,7 +171,7 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
             for (int index = 0; index + RECORD_HEADER_BYTES <= buffer.position(); index++) {
                 long position = base + index;
                 if (isValidHeader(buffer, index, position, limitPosition)
-                        && position - buffer.getInt(index + 4) > endPosition
+                        && position - buffer.getInt(index + 4) >= minGroupPosition
                         && readRecords(position, limitPosition, RECORD_HEADER_BYTES, _ -> false) > position) {
                     return position;
                 }

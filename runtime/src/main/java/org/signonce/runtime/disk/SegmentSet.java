@@ -274,6 +274,26 @@ final class SegmentSet {
         }
     }
 
+    /** Like {@link #readRecords}, but continues after damage. Returns the position at which it stopped. */
+    long readIntactRecords(long fromPosition, long limitPosition, long maxBytes, Consumer<Entry> consumer)
+            throws IOException {
+        long[] position = {fromPosition};
+        while (position[0] < limitPosition && position[0] - fromPosition < maxBytes) {
+            try {
+                readRecords(position[0], limitPosition, maxBytes - (position[0] - fromPosition), entry -> {
+                    position[0] = entry.getNextPosition();
+                    consumer.accept(entry);
+                });
+            } catch (CorruptDataException _) {
+                long segmentEnd = getSegmentEnd(position[0], limitPosition);
+                long nextPosition =
+                        segments.floorEntry(position[0]).getValue().findLaterRecord(position[0], 0, segmentEnd);
+                position[0] = nextPosition < 0 ? segmentEnd : nextPosition;
+            }
+        }
+        return position[0];
+    }
+
     /** Deletes the segments that start before {@code startPosition}, oldest first, so a crash leaves no gap. */
     void deleteBefore(long startPosition) throws IOException {
         for (Segment segment : new ArrayList<>(segments.headMap(startPosition).values())) {

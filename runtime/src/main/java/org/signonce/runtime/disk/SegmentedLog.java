@@ -130,11 +130,15 @@ final class SegmentedLog implements RepairableLog {
 
     @Override
     public void replay(long fromPosition, Consumer<Entry> consumer) {
+        requireReplayable(fromPosition);
+        DiskStorage.runBlocking(() -> segments.readRecords(fromPosition, durablePosition, Long.MAX_VALUE, consumer));
+    }
+
+    private void requireReplayable(long fromPosition) {
         if (fromPosition < startPosition || fromPosition > durablePosition) {
             throw new CorruptDataException("cannot replay from position %d: the log holds [%d, %d)"
                     .formatted(fromPosition, startPosition, durablePosition));
         }
-        DiskStorage.runBlocking(() -> segments.readRecords(fromPosition, durablePosition, Long.MAX_VALUE, consumer));
     }
 
     @Override
@@ -173,6 +177,23 @@ final class SegmentedLog implements RepairableLog {
                 () -> segments.hasRecordAt(fromPosition, limitPosition)
                         ? readEntries(fromPosition, limitPosition, maxBytes)
                         : List.of(),
+                callback);
+    }
+
+    @Override
+    public void replayIntact(long fromPosition, Consumer<Entry> consumer) {
+        requireReplayable(fromPosition);
+        DiskStorage.runBlocking(
+                () -> segments.readIntactRecords(fromPosition, durablePosition, Long.MAX_VALUE, consumer));
+    }
+
+    @Override
+    public void scanIntact(long fromPosition, int maxBytes, Consumer<IntactRecords> callback) {
+        long limitPosition = fromPosition < startPosition ? fromPosition : durablePosition;
+        List<Entry> entries = new ArrayList<>();
+        readQueue.submit(
+                () -> new IntactRecords(
+                        entries, segments.readIntactRecords(fromPosition, limitPosition, maxBytes, entries::add)),
                 callback);
     }
 

@@ -1,6 +1,7 @@
 package org.signonce.runtime.storage;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,15 @@ public interface RepairableLog extends RecordLog {
      * callback}. If that is below {@code toPosition}, which must not exceed the durable position, a damaged record starts there.
      */
     void verify(long fromPosition, long toPosition, LongConsumer callback);
+
+    /** The intact records before {@code endPosition}. Positions that none of them occupies are damaged. */
+    record IntactRecords(List<Entry> entries, long endPosition) {}
+
+    /** Like {@link #replay}, but skips damaged records. {@code consumer} must not throw {@link CorruptDataException}. */
+    void replayIntact(long fromPosition, Consumer<Entry> consumer);
+
+    /** Like {@link #scan}, but skips damaged records. It ends at {@code fromPosition} if that is deleted or not durable. */
+    void scanIntact(long fromPosition, int maxBytes, Consumer<IntactRecords> callback);
 
     /** Starts to rewrite each damaged file header from memory. */
     void restoreHeaders();

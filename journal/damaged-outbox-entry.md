@@ -1,0 +1,15 @@
+# A gateway halted on a damaged outbox entry
+
+**Found by** a reading of the code (a model), and shown by `OutboxSpillTest`. The gateway halted although a peer had a copy, and then refused to start.
+
+**Cause.** Every read of a log threw at the first damaged record.
+
+**Fix.** The outbox skips damaged records, at its start and later, and copies what it lacks from its peers. Dropping a record is not enough: the next heartbeat would report it as finished,
+and the peer would delete the last copy. So the outbox first takes a new incarnation, and the peers take the old one's records over, as after a crash.
+
+Fetching the record by its ID and rewriting it was rejected, because the ID of a spilled record is only in the damaged bytes.
+
+**Cost.** The peers submit that gateway's backlog a second time. It takes payments, but is not ready until it has copied from both peers, which waits for the end of a spill.
+If a restart finds the marker of a discarded record damaged, that refused spend is charged until its terminal's reversal. A gateway without peers still halts, and so does one whose disk reports an I/O error.
+
+**Tests.** `OutboxSpillTest`, `OutboxRebuildTest`.
