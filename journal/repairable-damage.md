@@ -15,6 +15,3 @@ A running primary now [derives such history in the background](history-that-both
 Checking the whole history at every start beside an incomplete mirror was rejected: it would stall the ledger for hours.
 
 **Cost.** After a damaged last record, one session starts without comparing the two logs.
-
-**Still open,** with no fix attempted. A gateway halts on a damaged outbox entry
-(`OutboxSpillTest.damagedRecordHaltsNoMember`).
