@@ -9,5 +9,6 @@ A gateway sends the number only to a partition with those rules. Having the gate
 requests would both pay, and so would a retry at a gateway that is not upgraded.
 
 A later tester (a model) found that TypeScript's IDs from 2^63 on still paid twice, because only the signed text was an alias. The unsigned text is one too (`FinalRefusalTest`).
+Lookups showed such an ID as negative, and now show the `u64` of the protocol (`MerchantNotesTest`). A negative `long` of Java has the same bytes, so it is shown unsigned too.
 
 It costs one or two more index entries for each refund, and one ledger query for a numeric ID over HTTP. `refundIdPaysOnceThroughTheSdkAndHttp` shows it.

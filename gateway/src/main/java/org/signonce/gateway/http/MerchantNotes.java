@@ -38,7 +38,9 @@ record MerchantNotes(LedgerClient ledger, SettlementService settlements) {
         @Nullable
         String findRefundId(PaymentEvent event) {
             Long nonce = event.refundNonce();
-            return nonce == null ? null : textsBySubject.getOrDefault(createRefundSubject(nonce), nonce.toString());
+            return nonce == null
+                    ? null
+                    : textsBySubject.getOrDefault(createRefundSubject(nonce), Long.toUnsignedString(nonce));
         }
     }
 

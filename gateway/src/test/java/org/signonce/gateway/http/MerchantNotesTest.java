@@ -5,6 +5,7 @@ import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.MemberSet;
@@ -17,9 +18,23 @@ import org.signonce.protocol.api.ledger.RefundIds;
 import org.signonce.protocol.crypto.Hash;
 
 class MerchantNotesTest {
+    private final TestNetwork network = new TestNetwork(1);
+
+    @Test
+    void numericRefundIdIsShownUnsigned() {
+        assertThat(findRefundId(Long.MIN_VALUE)).isEqualTo("9223372036854775808");
+    }
+
     @Test
     void hashedRefundIdWithoutANoteIsShownAsANumber() {
-        var network = new TestNetwork(1);
+        String refundId = findRefundId(RefundIds.hashText(network.networkId, "return-1"));
+
+        expectFailure(
+                "a refund by a gateway of 0.2.0 on an upgraded ledger shows a hash as its refund_id",
+                () -> assertThat(refundId).isNull());
+    }
+
+    private @Nullable String findRefundId(long nonce) {
         var spend = new Spend(
                 network.networkId,
                 network.createKey().getPublicKey(),
@@ -32,14 +47,10 @@ class MerchantNotesTest {
                 PaymentEvent.Kind.REFUNDED,
                 80,
                 MemberSet.EMPTY,
-                RefundIds.hashText(network.networkId, "return-1"),
+                nonce,
                 false,
                 spend);
 
-        String refundId = new MerchantNotes.Texts(Map.of()).findRefundId(refund);
-
-        expectFailure(
-                "a refund by a gateway of 0.2.0 on an upgraded ledger shows a hash as its refund_id",
-                () -> assertThat(refundId).isNull());
+        return new MerchantNotes.Texts(Map.of()).findRefundId(refund);
     }
 }
