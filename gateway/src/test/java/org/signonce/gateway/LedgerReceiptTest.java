@@ -78,6 +78,31 @@ class LedgerReceiptTest {
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(paymentCount * PRICE);
     }
 
+    @Test
+    void backlogDrainsInFewCallsAfterTimeouts() {
+        int paymentCount = 300;
+        Payer payer = fixture.createPayer();
+        var loss = fixture.dropMethods("ledger.submit_certificates");
+        for (int index = 0; index < paymentCount; index++) {
+            assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        }
+        fixture.runBatches(10);
+        AtomicInteger callCount = new AtomicInteger();
+        fixture.simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest()
+                    && fixture.getGateway(0).equals(message.source())
+                    && message.request().method().name().equals("ledger.submit_certificates")) {
+                callCount.incrementAndGet();
+            }
+        });
+
+        loss.cancel();
+        fixture.runBatches(10);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(paymentCount * PRICE);
+        assertThat(callCount.get()).isBetween(1, paymentCount / 4);
+    }
+
     /** Each claim is accepted by two gateways, and the ledger's outage makes the peers submit their copies too. */
     @Test
     void groupCountsEachClaimOnce() {

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Submits the outbox entries of one ledger partition, oldest first. After a failure, one call at a time probes it.
  *
- * <p>A refusal for overload halves the window of calls in flight, and each window of receipts adds one. While the window is
+ * <p>A timeout or a refusal for overload halves the window of calls in flight, and each window of receipts adds one. While the window is
  * reduced, waiting entries are merged, because a backlog of small bundles costs the ledger far more than its certificates.
  */
 final class PartitionSubmitter {
@@ -171,7 +171,7 @@ final class PartitionSubmitter {
             entries.addAll(taken);
         }
         isFailing = !isOverloaded;
-        if (isOverloaded) {
+        if (isOverloaded || failure.code() == ErrorCode.TIMEOUT) {
             // The calls of a refused burst end one by one, so this falls to half of those that the ledger took.
             window = Math.max(1, Math.min(window, callCount / 2.0));
         }
