@@ -26,6 +26,13 @@ witness of every acceptance, such as the guarantors, would end that.
 | A used disk, and the ledger is down | It refuses and is not ready, because every ID since a backup could be missing |
 | A used disk, and the ledger answers | It accepts. Only IDs that are unsettled in C's outbox can be missing, and only after a restore. Refusing would stop every group that restarts without one machine |
 
+Letting a new disk trust a peer that has never been isolated was tried, and accepted an ID twice: that peer lacks the last 100 ms (`PaymentIdRecoveryTest.emptyDiskDoesNotTrustARunningPeerThatMissedTheLastPayment`).
+It would not help either, because replacing a disk takes over a second, which isolates the peer.
+
+Convictions have the same two histories, with a conviction in place of the payment. Letting the ledger and one watchtower of each group stand in for the stopped gateway was tried, with gateways submitting their convictions to every watchtower.
+A restored gateway then counted a convicted vote if the ledger and that watchtower had missed the evidence (`GroupStateTest.oldDiskCountsNoVoteWhoseConvictionOnlyAStoppedWatchtowerHolds`). A conviction takes effect from one
+watchtower's feed, so only all of them together rule it out. Both attempts were undone.
+
 Letting the last active pair exclude the third member was considered. It only moves the refusal to the case in which C returns and A stops.
 
 **Cost.** About ten feed calls for each merchant and partition, one merchant at a time, and 8 to 16 MB for each group of the acquirer. The time was not measured with many merchants.

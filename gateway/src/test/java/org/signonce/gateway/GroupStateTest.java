@@ -149,6 +149,21 @@ class GroupStateTest {
     }
 
     @Test
+    void oldDiskCountsNoVoteWhoseConvictionOnlyAStoppedWatchtowerHolds() {
+        SimulatedDisk oldDisk = fixture.gatewayMachines.getFirst().getDisk().copyDurable();
+        fixture.gatewayMachines.get(2).kill();
+        convictFirstOperator();
+        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
+        fixture.simulation.getNetwork().isolate(List.of(fixture.watchtowers.getFirst().endpoint));
+        fixture.gatewayMachines.getFirst().replaceDisk(oldDisk);
+        fixture.startLedger();
+
+        IntStream.of(0, 2).forEach(fixture::startGateway);
+
+        assertNoPaymentIsAccepted(0);
+    }
+
+    @Test
     void laterCommitteeIsKnownOnANewDisk() {
         Committee committee = new Committee(1, fixture.keys.committee.operators(), 4);
         fixture.submitOperation(new Operation.RegisterCommittee(committee), fixture.keys.issuerKey);

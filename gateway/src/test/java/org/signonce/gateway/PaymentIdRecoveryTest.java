@@ -116,6 +116,17 @@ class PaymentIdRecoveryTest {
     }
 
     @Test
+    void emptyDiskDoesNotTrustARunningPeerThatMissedTheLastPayment() {
+        fixture.dropMethods("gateway.share_fingerprints", "ledger.submit_certificates");
+        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.gatewayMachines.get(1).kill();
+
+        fixture.restartGateway(0, true);
+
+        assertSecondSpendIsNotAccepted(2, 0);
+    }
+
+    @Test
     void emptyDiskConfirmsNoPaymentIdBeforeItHasCopiedThem() {
         fixture.dropMethods("gateway.share_fingerprints", "gateway.copy_fingerprints");
         assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
