@@ -8,6 +8,10 @@
 
 **Cost.** One probe a second for each set of answering operators, for as long as the outage lasts.
 
-**Still open.** Beyond 1,024 for one committee and ledger partition, a gateway that is short of space drops the rest. Keeping all would let races block every other reversal.
+**The others** were still dropped, as were all beyond 1,024 for one committee and ledger partition. Now they only leave memory. Their entries stay in the outbox, one is loaded again each second, and each
+that finishes loads two more.
+
+**What cannot hold.** A new reversal still displaces them if the outbox is half full or holds 65,536 such entries. A cheater can cause any number, under any number of keys, so a finite disk must drop
+those or refuse honest ones. `GatewayReversalTest.racesDuringAnOutageCannotFillTheOutbox` requires the former.
 
 **Tests.** `PartialReleaseTest`, `GatewayReversalTest`.

@@ -2,7 +2,6 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -101,9 +100,7 @@ class PartialReleaseTest {
 
         long balance = fixture.getBalance(payer.key);
         assertThat(balance).isGreaterThanOrEqualTo(8 * PRICE);
-        expectFailure(
-                "a gateway that is short of space leaves an owner's further contested reversals to its wallet",
-                () -> assertThat(balance).isEqualTo(12 * PRICE));
+        assertThat(balance).isEqualTo(12 * PRICE);
     }
 
     private void reverseContestedTapsWithLittleSpace(int tapCount) {

@@ -36,7 +36,7 @@ import org.signonce.protocol.crypto.Signature;
  *
  * WAITING, the first state of one that is inherited from the outbox of another process, to
  *     VOTING     the {@link SpendCompleter} starts its round
- *     FINISHED   it is contested and abandoned, or a finality check whose requests have timed out
+ *     FINISHED   it is contested and deferred, or a finality check whose requests have timed out
  *
  * VOTING to
  *     WAITING    it is stored, and the round has met an {@link Obstacle}
@@ -93,6 +93,9 @@ final class Reversal {
     static final class StoredBatch {
         final OutboxEntry entry;
         int unfinishedCount;
+
+        /** The reversals that have left memory unfinished, so that the entry must be loaded again. */
+        int deferredCount;
 
         StoredBatch(OutboxEntry entry) {
             this.entry = entry;

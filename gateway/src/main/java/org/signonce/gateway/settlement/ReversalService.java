@@ -84,7 +84,7 @@ public final class ReversalService {
 
     /** Starts the completion outbox. */
     public void start() {
-        dependencies.completionOutbox.start(completer);
+        completer.start();
     }
 
     /**
@@ -93,6 +93,7 @@ public final class ReversalService {
      * REVERSAL_NOT_FINAL}, and the money returns all the same.
      */
     void reverseTaps(List<NamedReversal> reversals, Consumer<List<SettlementOutcome>> callback) {
+        completer.reclaimSpace();
         Call call = new Call(reversals.size(), callback);
         for (int index = 0; index < reversals.size(); index++) {
             NamedReversal named = reversals.get(index);
@@ -118,6 +119,7 @@ public final class ReversalService {
      */
     public void completeSpends(
             long connectionId, List<CompletionRequest> requests, Consumer<List<SettlementOutcome>> callback) {
+        completer.reclaimSpace();
         Call call = new Call(requests.size(), callback);
         for (int index = 0; index < requests.size(); index++) {
             CompletionRequest request = requests.get(index);

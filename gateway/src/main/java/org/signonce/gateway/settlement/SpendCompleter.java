@@ -37,6 +37,10 @@ final class SpendCompleter implements Outbox.Processor {
     private static final long STALL_MEMORY_MILLIS = 4_000;
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
+
+    /** With those of both peers and all their reversals in memory, this many entries fit in the index of the outbox. */
+    private static final int MAX_DEFERRED_BATCHES = 1 << 16;
 
     private final Environment environment;
     private final NetworkId networkId;
@@ -49,6 +53,7 @@ final class SpendCompleter implements Outbox.Processor {
     /** Read one at a time, because a takeover may bring any number. */
     private final ArrayDeque<OutboxEntry> inheritedEntries = new ArrayDeque<>();
 
+    private final ArrayDeque<Reversal.StoredBatch> deferredBatches = new ArrayDeque<>();
     private int inheritedCount;
     private boolean isProbing;
     private long stalledUntilMillis = Long.MIN_VALUE;
@@ -65,6 +70,19 @@ final class SpendCompleter implements Outbox.Processor {
         this.outbox = outbox;
         this.admission = admission;
         this.table = table;
+    }
+
+    void start() {
+        outbox.start(this);
+        reloadPeriodically();
+    }
+
+    /**
+     * Prepares for new reversals. Races during an operator's outage must not fill the outbox, which would block every honest reversal.
+     * The owner's wallet can ask for an abandoned completion again.
+     */
+    void reclaimSpace() {
+        abandonDeferredBatches(outbox.isHalfFull() ? 0 : MAX_DEFERRED_BATCHES);
     }
 
     @Override
@@ -184,11 +202,36 @@ final class SpendCompleter implements Outbox.Processor {
     private void finishReversal(Reversal reversal, boolean isCompleted) {
         Reversal.StoredBatch batch = reversal.getStoredBatch();
         if (batch != null && --batch.unfinishedCount == 0) {
-            outbox.release(batch.entry);
+            if (batch.deferredCount > 0) {
+                deferredBatches.addLast(batch);
+            } else {
+                outbox.release(batch.entry);
+                // The reloads double with each round once the operators are back.
+                reloadDeferredBatches(reversal.isInherited() ? 2 : 0);
+            }
         }
         roundContext.forwarders().forEach(forwarder -> forwarder.removeReversal(reversal));
         inheritedCount -= reversal.isInherited() ? 1 : 0;
         table.finishReversal(reversal, isCompleted);
+    }
+
+    private void reloadPeriodically() {
+        reloadDeferredBatches(1);
+        environment.schedule(RELOAD_INTERVAL, this::reloadPeriodically);
+    }
+
+    private void reloadDeferredBatches(int maxCount) {
+        for (int count = Math.min(maxCount, deferredBatches.size()); count > 0; count--) {
+            processEntry(deferredBatches.removeFirst().entry);
+        }
+    }
+
+    private void abandonDeferredBatches(int keptCount) {
+        while (deferredBatches.size() > keptCount) {
+            Reversal.StoredBatch batch = deferredBatches.removeFirst();
+            roundContext.getAbandonedCounter(RefusalCode.QUORUM_UNAVAILABLE).add(batch.deferredCount);
+            outbox.release(batch.entry);
+        }
     }
 
     /** Operators that answer but cannot vote would fail a peer too, so they cause no stall. */
@@ -254,7 +297,7 @@ final class SpendCompleter implements Outbox.Processor {
             for (int partition : List.copyOf(queuesByPartition.keySet())) {
                 CompletionQueue queue = Objects.requireNonNull(queuesByPartition.get(partition));
                 if (isSpaceLow()) {
-                    abandonExcessReversals(queue);
+                    deferExcessReversals(queue);
                 }
                 queue.releaseProbes(nowMillis);
                 while (roundContext.certificates().isWritable()) {
@@ -313,13 +356,10 @@ final class SpendCompleter implements Outbox.Processor {
             }
         }
 
-        /**
-         * Races during an operator's outage must not fill the outbox or the table, which would block every honest reversal.
-         * The owner's wallet can ask for the completion again.
-         */
-        private void abandonExcessReversals(CompletionQueue queue) {
+        /** Frees the memory of contested reversals, which stay in the outbox. */
+        private void deferExcessReversals(CompletionQueue queue) {
             for (Reversal reversal : queue.pollExcess(ReversalLimits.MAX_OPEN_REQUESTS)) {
-                roundContext.getAbandonedCounter(RefusalCode.QUORUM_UNAVAILABLE).increment();
+                Objects.requireNonNull(reversal.getStoredBatch()).deferredCount++;
                 finishReversal(reversal, false);
             }
         }
