@@ -204,11 +204,16 @@ public final class RecentSpends {
     /** Notes that the ledger holds the reversals of {@code spends}. */
     public void addReversalReceipts(List<Spend> spends) {
         spends.forEach(spend -> addEvent(spend.id(), REVERSAL_RECEIPT_EVENT));
-        spends.stream()
+        long[] values = spends.stream()
                 .filter(this::isCharged)
                 .mapToLong(this::computeSpendValue)
-                .forEach(value -> events.putIfAbsent(mix(value, REVERSED_ASSIGNMENT_EVENT), value));
-        replicator.sendEntries();
+                .toArray();
+        for (long value : values) {
+            events.putIfAbsent(mix(value, REVERSED_ASSIGNMENT_EVENT), value);
+        }
+        if (values.length > 0) {
+            replicator.sendEntries();
+        }
     }
 
     /** Like {@link #hasReversalReceipt}, for a spend of which only the assigned {@code value} is known. */
