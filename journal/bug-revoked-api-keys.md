@@ -13,6 +13,8 @@ A token depends on the number of its holder's revocations. With an outdated list
 the gateways' lists. It does so with `--token-secret` too; only `--offline` skips that. A starting gateway
 authenticates nobody until a peer has answered, because its file and its disk may be outdated. Payments and reversals need a peer anyway; now the back office needs one after a start too.
 
+The first answer once sufficed, even from a peer whose list was outdated too. A starting gateway now waits up to 2 s for the others (`KeyRevocationServiceTest`). It cannot wait for one that is down, because two gateways must take payments.
+
 **Failed attempt.** While no gateway answered, the command wrote the revocation and exited with 3. Its repetition could not tell that revocation from an older one, and so revoked the
 replacement too. Now such a run changes nothing.
 

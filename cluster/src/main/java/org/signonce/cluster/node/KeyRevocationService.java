@@ -4,8 +4,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.signonce.cluster.FileReloader;
 import org.signonce.cluster.StoredRevocations;
@@ -32,13 +34,14 @@ import org.slf4j.LoggerFactory;
 /**
  * A gateway's revoked API keys: all that it has ever read in its file or learned from another gateway of its acquirer. The data
  * directory keeps them, so an outdated file makes no key valid again. That directory may be new or old too,
- * so a starting gateway authenticates nobody until a peer has answered.
+ * so a starting gateway authenticates nobody until a peer has answered, and the others have answered, failed or taken too long.
  */
 public final class KeyRevocationService {
     private static final Logger LOG = LoggerFactory.getLogger(KeyRevocationService.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
     private static final Duration FIRST_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(2);
     private static final int PAGE_SIZE = 4096;
     private static final Domain DIGEST_DOMAIN = new Domain("gateway/revocations");
 
@@ -60,6 +63,8 @@ public final class KeyRevocationService {
     private final TokenAuthority authority;
     private final StoredRevocations store;
     private final IoQueue fileQueue;
+    private final Set<Endpoint> awaitedPeers = new HashSet<>();
+    private boolean hasPeerAnswered;
     private List<CredentialScope> revocations = List.of();
     private Hash digest = Hash.ZERO;
 
@@ -109,7 +114,9 @@ public final class KeyRevocationService {
                                                 .skip(query.startIndex())
                                                 .limit(PAGE_SIZE)
                                                 .toList()));
+        awaitedPeers.addAll(peers);
         peers.forEach(this::pollPeer);
+        environment.schedule(STARTUP_TIMEOUT, () -> peers.forEach(this::stopAwaitingPeer));
     }
 
     private static void fetchPages(
@@ -138,12 +145,21 @@ public final class KeyRevocationService {
         fetchRevocations(environment, peer, digest, result -> {
             if (result instanceof CallResult.Success<List<CredentialScope>>(List<CredentialScope> list)
                     && (!list.isEmpty() || storedCount < 0 || authority.isAwaitingRevocations())) {
-                authority.setAwaitingRevocations(false);
+                hasPeerAnswered = true;
                 adoptRevocations(list);
             }
+            stopAwaitingPeer(peer);
             environment.schedule(
                     authority.isAwaitingRevocations() ? FIRST_POLL_INTERVAL : POLL_INTERVAL, () -> pollPeer(peer));
         });
+    }
+
+    private void stopAwaitingPeer(Endpoint peer) {
+        awaitedPeers.remove(peer);
+        if (authority.isAwaitingRevocations() && hasPeerAnswered && awaitedPeers.isEmpty()) {
+            authority.setAwaitingRevocations(false);
+            adoptRevocations(List.of());
+        }
     }
 
     private void adoptRevocations(List<CredentialScope> list) {
