@@ -11,6 +11,7 @@ One merchant's 500 lookups failed over half of another's refunds.
 
 **Cost.** A gateway serves at most 24 lookups by ID in each round trip to the ledger.
 
-**Still open.** The clients of one wallet API share its limits at each node. The gateway cannot tell them apart behind the proxy that they need.
+**The wallet API.** Its clients shared its memory and its limits at each node. The gateway now divides them by address, and an address's share by `X-Forwarded-For`. The header needs no trust and no setting,
+because it only divides its sender's share. A lone client, or a proxy without the header, gets 80% of each limit.
 
-**Test.** `QueryFairnessTest`.
+**Tests.** `QueryFairnessTest`, `WalletFairnessTest`.

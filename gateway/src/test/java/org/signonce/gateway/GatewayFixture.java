@@ -55,7 +55,7 @@ import org.signonce.runtime.simulated.Simulation;
 import org.signonce.runtime.storage.Storage;
 
 /** Simulated groups of three gateways and a real ledger of two partitions, with scripted guarantors and watchtowers. */
-final class GatewayFixture {
+public final class GatewayFixture {
     static final long LOCK_AMOUNT = 1_000_000;
     static final long PRICE = 280;
     static final int TIMEOUT_MILLIS = 300;
@@ -66,12 +66,12 @@ final class GatewayFixture {
     static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
 
     final TestNetwork keys;
-    final Simulation simulation;
-    final NetworkDirectory directory;
+    public final Simulation simulation;
+    public final NetworkDirectory directory;
     final List<ScriptedGuarantor> guarantors = new ArrayList<>();
     final List<RecordingWatchtower> watchtowers = new ArrayList<>();
     final List<SimulatedMachine> gatewayMachines = new ArrayList<>();
-    final List<SimulatedMachine> ledgerMachines = new ArrayList<>();
+    public final List<SimulatedMachine> ledgerMachines = new ArrayList<>();
     final GatewayNode[] gateways;
     final Map<Integer, Metrics> metricsByGateway = new HashMap<>();
     final AcquirerSecrets secrets;
@@ -148,7 +148,7 @@ final class GatewayFixture {
         }
     }
 
-    GatewayFixture(long seed) {
+    public GatewayFixture(long seed) {
         this(seed, Map.of());
     }
 
@@ -390,7 +390,7 @@ final class GatewayFixture {
         return newKey;
     }
 
-    void runBatches(int batchCount) {
+    public void runBatches(int batchCount) {
         simulation.runFor(Duration.ofMillis(batchCount * BATCH_INTERVAL_MILLIS + 100));
     }
 

@@ -1,7 +1,6 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +19,6 @@ import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
-import org.signonce.runtime.simulated.DelayRange;
 
 /** The queries of one client make no other client's fail. */
 class QueryFairnessTest {
@@ -71,22 +69,5 @@ class QueryFairnessTest {
 
         assertThat(results).hasSize(501);
         assertThat(results.subList(0, 100)).anyMatch(CallResult.Success.class::isInstance);
-    }
-
-    /** The wallet API of a gateway sends the calls of all its clients on one anonymous connection. */
-    @Test
-    void burstOfOneWalletLeavesCapacityOnASharedConnection() {
-        LedgerClient relay = new LedgerClient(
-                fixture.simulation.addClientMachine("wallet-relay").boot(), fixture.directory, Duration.ZERO);
-        fixture.ledgerMachines.getFirst().setDiskLatency(DelayRange.ofMillis(2_000, 2_000));
-        fixture.runBatches(1);
-        IntStream.range(0, 1_000).forEach(_ -> relay.getPolicy(_ -> {}));
-        fixture.simulation.runFor(Duration.ofMillis(10));
-
-        CallResult<NetworkPolicy> result = fixture.simulation.await(relay::getPolicy);
-
-        expectFailure(
-                "the clients of one wallet API share its limits at each node",
-                () -> assertThat(result).isInstanceOf(CallResult.Success.class));
     }
 }

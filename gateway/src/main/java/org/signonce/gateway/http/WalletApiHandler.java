@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.ByteArrayOutputStream;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -59,6 +60,7 @@ final class WalletApiHandler extends ChannelDuplexHandler {
     private @Nullable Runnable onFirstCall;
     private @Nullable PartialCall partial;
     private @Nullable Future<?> closeTimer;
+    private WalletClient client = new WalletClient(0, 0);
     private boolean isResponding;
     private int pendingOtherRequestCount;
     private int reservedBytes;
@@ -118,6 +120,8 @@ final class WalletApiHandler extends ChannelDuplexHandler {
             isResponding = true;
             var _ = context.close();
         } else if (isCall) {
+            client = WalletClient.fromRequest(
+                    ((InetSocketAddress) context.channel().remoteAddress()).getAddress(), head.headers());
             partial = new PartialCall(head, new ByteArrayOutputStream());
             scheduleClose(context, BODY_TIMEOUT_MILLIS);
             if (onFirstCall != null) {
@@ -161,7 +165,7 @@ final class WalletApiHandler extends ChannelDuplexHandler {
             Endpoint node = Endpoint.parse(getParameter(uri, "node"));
             Duration timeout = Duration.ofMillis(
                     parseInteger("timeout_millis", getParameter(uri, "timeout_millis"), MAX_TIMEOUT_MILLIS));
-            relay.forwardCall(node, methodId, body, timeout, result -> {
+            relay.forwardCall(client, node, methodId, body, timeout, result -> {
                 if (!context.executor().isShuttingDown()) {
                     context.executor().execute(() -> sendResult(context, head, result));
                 }
@@ -255,13 +259,13 @@ final class WalletApiHandler extends ChannelDuplexHandler {
     }
 
     private boolean tryReserveBytes(int byteCount) {
-        boolean isReserved = relay.getByteBudget().tryAcquire(byteCount);
+        boolean isReserved = relay.getByteBudget().tryAcquire(client, byteCount);
         reservedBytes += isReserved ? byteCount : 0;
         return isReserved;
     }
 
     private void releaseBytes() {
-        relay.getByteBudget().release(reservedBytes);
+        relay.getByteBudget().release(client, reservedBytes);
         reservedBytes = 0;
     }
 

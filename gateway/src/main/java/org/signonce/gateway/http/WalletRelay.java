@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,7 +46,8 @@ final class WalletRelay implements AutoCloseable {
     private final NetworkDirectory directory;
     private final ProductionEnvironment environment;
     private final Metrics metrics;
-    private final Semaphore byteBudget = new Semaphore(MAX_BUFFERED_BYTES);
+    private final WalletBudget byteBudget = new WalletBudget(MAX_BUFFERED_BYTES);
+    private final WalletCallLimiter limiter;
     private final Map<String, List<String>> registeredSeedsByOperator = new HashMap<>();
     private final Map<String, List<String>> routedAddressesByOperator = new HashMap<>();
     private final Map<String, List<String>> announcedSeedsByOperator = new HashMap<>();
@@ -61,13 +61,14 @@ final class WalletRelay implements AutoCloseable {
         this.metrics = gatewayEnvironment.getMetrics();
         this.environment =
                 ProductionEnvironment.builder("wallet-relay", directory).build();
+        this.limiter = new WalletCallLimiter(environment, directory);
         this.announcements = new AnnouncementTable(environment, directory);
         announcements.addListener(announcement -> announcedSeedsByOperator.put(
                 announcement.getOrganization(), announcement.operator().seedAddresses()));
         metrics.registerGauge(
                 "signonce_gateway_wallet_buffered_bytes",
                 "Memory reserved by the pending calls of the wallet API.",
-                () -> MAX_BUFFERED_BYTES - byteBudget.availablePermits());
+                byteBudget::getTotalUsage);
         var _ = gatewayEnvironment.getTermination().whenCompleteAsync((_, _) -> close());
     }
 
@@ -76,14 +77,19 @@ final class WalletRelay implements AutoCloseable {
         environment.close();
     }
 
-    /** Returns the permits for the buffered bytes of all requests and responses. */
-    Semaphore getByteBudget() {
+    /** Returns the budget for the buffered bytes of all requests and responses. */
+    WalletBudget getByteBudget() {
         return byteBudget;
     }
 
     /** Thread-safe. {@code callback} runs on the relay's thread. */
     void forwardCall(
-            Endpoint node, int methodId, byte[] body, Duration timeout, Consumer<CallResult<byte[]>> callback) {
+            WalletClient client,
+            Endpoint node,
+            int methodId,
+            byte[] body,
+            Duration timeout,
+            Consumer<CallResult<byte[]>> callback) {
         environment.execute(() -> {
             readOperatorsIfDue();
             Method<byte[], byte[]> method = METHODS_BY_ID.get(methodId);
@@ -94,7 +100,7 @@ final class WalletRelay implements AutoCloseable {
                 callback.accept(new CallResult.Failure<>(
                         ErrorCode.UNAVAILABLE, "node=%s is not known as a node of this network".formatted(node)));
             } else {
-                environment.getNetwork().call(node, new EncodedRequest<>(method, body), timeout, result -> {
+                limiter.sendCall(client, node, new EncodedRequest<>(method, body), timeout, result -> {
                     if (methodId == GuarantorMethods.GET_ROUTING_TABLE.id()
                             && result instanceof CallResult.Success<byte[]>(byte[] table)) {
                         recordRoutingTable(node.organization(), table);
