@@ -149,6 +149,8 @@ const FIND_PAYMENT = {
   request: struct({ credential: credentialCodec, paymentId: paymentIdCodec }),
   response: spendCodec,
 };
+export const RECORD_ACCEPTANCE = { id: 460, request: FIND_PAYMENT.request, response: struct({}), isBackground: true };
+export const FIND_ACCEPTANCE = { ...RECORD_ACCEPTANCE, id: 461 };
 
 /** Parses an API key. The error does not repeat the key, which is a secret. */
 export function parseCredential(apiKey: string): Credential {

@@ -12,7 +12,7 @@ export const MAX_SEED_AGE_MILLIS = 7 * 24 * 3_600_000;
 /** A seed has the form of a nonce. */
 export type Seeds = { groupSeed: Hex; tapSeed: Hex };
 /** A seed whose taps are all accepted, and of which no successor has been accepted yet. */
-type Proof = { seed: Hex; groupSeed: Hex; issuedNonces: Hex[] };
+type Proof = { seed: Hex; groupSeed: Hex; issuedNonces: Hex[]; acceptedNonces: Hex[] };
 
 /** A nonce starts with the uptime, so that old outcomes form one key range. Its other 80 bits are unpredictable. */
 export function formatNoncePrefix(timeMillis: number): Hex {
@@ -59,14 +59,21 @@ export class SuccessorNonces {
     return { groupSeed: this.#group.seed, tapSeed: this.#generateNonce() };
   }
 
+  /** Returns the nonces of the taps whose acceptance the payment with `nonce` proves. */
+  listProvenNonces(nonce: Hex): Hex[] {
+    return this.#proofs.flatMap((proof) => (proof.issuedNonces.includes(nonce) ? proof.acceptedNonces : []));
+  }
+
   /** Requires that the acceptance is durable. */
   recordAcceptance(nonce: Hex, { groupSeed, tapSeed }: Seeds): void {
     const isGroupAccepted = this.#group?.seed === groupSeed && --this.#group.undecidedCount === 0;
     if (isGroupAccepted) this.#group = undefined;
+    const isMerged = (proof: Proof) => isGroupAccepted && proof.groupSeed === groupSeed;
+    const acceptedNonces = [nonce, ...this.#proofs.filter(isMerged).flatMap((proof) => proof.acceptedNonces)];
     this.#proofs = this.#proofs
-      .filter((proof) => !proof.issuedNonces.includes(nonce) && !(isGroupAccepted && proof.groupSeed === groupSeed))
+      .filter((proof) => !proof.issuedNonces.includes(nonce) && !isMerged(proof))
       .slice(1 - MAX_PROOF_COUNT);
-    this.#proofs.push({ seed: isGroupAccepted ? groupSeed : tapSeed, groupSeed, issuedNonces: [] });
+    this.#proofs.push({ seed: isGroupAccepted ? groupSeed : tapSeed, groupSeed, issuedNonces: [], acceptedNonces });
   }
 
   recordFailure({ groupSeed }: Seeds): void {

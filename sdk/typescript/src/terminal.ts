@@ -1,5 +1,6 @@
 import { platform } from "#platform";
-import { decode, encode, enumeration, fixedHex, type Hex, struct } from "./codec.js";
+import { AcceptanceRecorder } from "./acceptance-recorder.js";
+import { bool, decode, encode, enumeration, fixedHex, type Hex, prefixed, struct } from "./codec.js";
 import {
   type Credential,
   GatewayClient,
@@ -40,6 +41,8 @@ const INTENT_PREFIX = "intent/";
 const OUTCOME_PREFIX = "outcome/";
 /** An intent has seeds until its tap is decided. */
 const SEEDS_PREFIX = "seeds/";
+/** Marks an accepted tap until a successor or a note shows its acceptance on the ledger. */
+const UNRECORDED_PREFIX = "unrecorded/";
 const MAX_INTENT_COUNT = 100_000;
 const OUTCOME_RETENTION_MILLIS = 30 * 24 * 3_600_000 + MAX_SEED_AGE_MILLIS;
 const PRUNE_INTERVAL_MILLIS = 3_600_000;
@@ -70,6 +73,7 @@ const tapRecordCodec = struct<TapRecord>({
   spend: spendCodec,
 });
 
+const markCodec = prefixed(1, bool);
 const seedsCodec = struct<Seeds>({ groupSeed: fixedHex(16), tapSeed: fixedHex(16) });
 
 function replaceIntent({ signedSpend: { spend } }: Payment, state: TapRecord["state"]): Change[] {
@@ -102,6 +106,7 @@ export class Terminal {
   readonly #credential: Credential;
   readonly #reversals: ReversalQueue;
   readonly #successors: SuccessorNonces;
+  readonly #acceptances: AcceptanceRecorder;
   /** The intents that an earlier process left undecided, until the ledger has been searched for their successors. */
   readonly #undecidedIntents = new Map<Payment, Seeds>();
   readonly #openInvoices = new WeakSet<Invoice>();
@@ -123,6 +128,10 @@ export class Terminal {
     this.#clock = clock;
     this.#gateways = gateways;
     this.#successors = new SuccessorNonces(gateways.network.networkId, clock);
+    this.#acceptances = new AcceptanceRecorder(gateways, credential, terminalId, (nonce) => {
+      // A failed write also fails the next tap.
+      store.write({ key: UNRECORDED_PREFIX + nonce }).catch(() => {});
+    });
     this.#reversals = new ReversalQueue(gateways, credential, async (payments) => {
       await store.write(...payments.flatMap((payment) => replaceIntent(payment, "reversed")));
       for (const { signedSpend } of payments) backup?.delete(signedSpend.spend.paymentId.nonce);
@@ -163,6 +172,8 @@ export class Terminal {
       if (seeds === undefined) terminal.#queueReversal(payment);
       else terminal.#undecidedIntents.set(payment, seeds);
     }
+    for (const nonce of (await store.readAll(UNRECORDED_PREFIX, markCodec)).keys())
+      terminal.#acceptances.addAcceptance(nonce);
     terminal.#resolveUndecidedIntents().catch((error) => {
       terminal.#reversals.failure = error;
     });
@@ -244,11 +255,12 @@ export class Terminal {
     });
   }
 
-  /** Waits for the taps in flight. Pending reversals resume at the next `open`. */
+  /** Waits for the taps in flight, and up to 2 s for the ledger to note their acceptance. Pending reversals resume at the next `open`. */
   async close(): Promise<void> {
     this.#isClosed = true;
     await Promise.allSettled(this.#activeTaps);
     this.#reversals.stop();
+    await this.#acceptances.close();
     this.#gateways.router.stop();
     this.#gateways.transport.close();
     await this.#store.close();
@@ -295,11 +307,21 @@ export class Terminal {
         await this.#store.write({ key: SEEDS_PREFIX + nonce });
       }
     }
-    if (outcome.kind === "accepted") {
-      await this.#store.write(...replaceIntent(payment, "accepted"));
-      this.#successors.recordAcceptance(nonce, seeds);
-    }
+    if (outcome.kind === "accepted") await this.#acceptTap(payment, seeds);
     return outcome.kind === "pending" ? { kind: "timed_out" } : outcome;
+  }
+
+  async #acceptTap(payment: Payment, seeds: Seeds): Promise<void> {
+    const { nonce } = payment.signedSpend.spend.paymentId;
+    const provenNonces = this.#successors.listProvenNonces(nonce);
+    for (const provenNonce of provenNonces) this.#acceptances.removeAcceptance(provenNonce);
+    await this.#store.write(
+      ...replaceIntent(payment, "accepted"),
+      ...provenNonces.map((provenNonce) => ({ key: UNRECORDED_PREFIX + provenNonce })),
+      { key: UNRECORDED_PREFIX + nonce, value: encode(markCodec, true) },
+    );
+    this.#successors.recordAcceptance(nonce, seeds);
+    this.#acceptances.addAcceptance(nonce);
   }
 
   async #resolveUndecidedIntents(): Promise<void> {
@@ -309,6 +331,7 @@ export class Terminal {
         const askedGateways: Endpoint[] = [];
         for (const nonce of this.#successors.listSuccessors(seeds))
           wasAccepted ||= await this.#isOnLedger(nonce, askedGateways);
+        wasAccepted ||= await this.#acceptances.findAcceptance(payment.signedSpend.spend.paymentId.nonce);
         if (wasAccepted) await this.#store.write(...replaceIntent(payment, "accepted"));
         else this.#queueReversal(payment);
         this.#undecidedIntents.delete(payment);

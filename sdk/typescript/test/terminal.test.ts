@@ -16,6 +16,7 @@ import { createDirectory, failCall, MockTransport, NETWORK, NETWORK_FILE, PROBE,
 import { ANCHORS, decodeVector } from "./vectors.js";
 
 const [SUBMIT, REVERSE, SUBMIT_WITH_ADVICE, FIND_PAYMENT] = [400, 405, 430, 441];
+const [RECORD_ACCEPTANCE, FIND_ACCEPTANCE] = [460, 461];
 const NOT_FOUND = new CallError("NOT_FOUND", "the mock ledger holds no such payment");
 const OVERLOADED = { kind: "refused", code: "overloaded" };
 const API_KEY = `so1_${ANCHORS.ledgerKey}_7_${"00".repeat(32)}`;
@@ -67,6 +68,8 @@ async function openTerminal(
   const transport = new MockTransport({
     [REVERSE]: (requests: unknown[]) => requests.map(() => VOIDED),
     [FIND_PAYMENT]: () => Promise.reject(NOT_FOUND),
+    [FIND_ACCEPTANCE]: () => Promise.reject(NOT_FOUND),
+    [RECORD_ACCEPTANCE]: () => ({}),
     ...handlers,
   });
   const terminal = await Terminal.open(NETWORK, directory, API_KEY, { transport, hedgeDelayMillis });
@@ -401,6 +404,51 @@ for (const [tapCount, failedCount, laterCount] of [
     }
   });
 }
+
+for (const ending of ["idles", "closes", "restarts"]) {
+  test(`a copy taken during the last tap keeps it paid after the original ${ending}`, async (context) => {
+    const recordedNonces = new Set<string>();
+    let directory = "";
+    const handlers = {
+      [SUBMIT]: () => {
+        directory = copyDirectory(original.directory);
+        return [ACCEPTED];
+      },
+      [RECORD_ACCEPTANCE]: ({ paymentId }: Invoice) => recordedNonces.add(paymentId.nonce),
+      [FIND_ACCEPTANCE]: ({ paymentId }: Invoice) =>
+        recordedNonces.has(paymentId.nonce) ? {} : Promise.reject(NOT_FOUND),
+    };
+    const original = await openTerminal(context, handlers);
+    await original.terminal.submit(original.invoice, original.payment, LONG_TIMEOUT);
+    if (ending === "idles") await waitUntil(() => recordedNonces.size > 0);
+    if (ending === "closes") await original.terminal.close();
+    if (ending === "restarts") {
+      original.transport.handlers[RECORD_ACCEPTANCE] = () => ({});
+      await (await openTerminal(context, handlers, copyDirectory(original.directory))).terminal.close();
+    }
+
+    const { terminal } = await openTerminal(context, handlers, directory);
+    await terminal.awaitReversals();
+
+    assert.equal((await terminal.getTap(original.invoice.paymentId))?.state, "accepted");
+  });
+}
+
+test("an undecided tap is reversed through gateways that record no acceptances", async (context) => {
+  const original = await openTerminal(context, { [SUBMIT]: () => [ACCEPTED] });
+  let directory = "";
+  original.transport.handlers[SUBMIT] = () => {
+    directory = copyDirectory(original.directory);
+    return [{ kind: "refused", code: "conflict" }];
+  };
+  await submitTap(original.terminal);
+
+  const rejectMethod = () => Promise.reject(new CallError("UNKNOWN_METHOD", "the mock is outdated"));
+  const { terminal, transport } = await openTerminal(context, { [FIND_ACCEPTANCE]: rejectMethod }, directory);
+  await terminal.awaitReversals();
+
+  assert.equal(transport.getCalls(REVERSE).length, 1);
+});
 
 test("a reopened terminal reverses a backlog without lookups, in batches that the wallet API relays", async (context) => {
   const first = await openTerminal(context, {

@@ -160,9 +160,10 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_SPEND_DETAILS, spends);
         callMethod(LedgerMethods.PROVE_REVERSALS, spends);
         callMethod(LedgerMethods.FIND_CONFLICTS, spends);
-        callMethod(
-                GatewayMethods.FIND_PAYMENT,
-                new PaymentLookup(credential, payment.spend().paymentId()));
+        var lookup = new PaymentLookup(credential, payment.spend().paymentId());
+        callMethod(GatewayMethods.FIND_PAYMENT, lookup);
+        callMethod(GatewayMethods.RECORD_ACCEPTANCE, lookup);
+        callMethod(GatewayMethods.FIND_ACCEPTANCE, lookup);
         callMethod(
                 LedgerMethods.FIND_PAYMENTS,
                 PaymentQuery.parseId(null, payment.id().toString()));

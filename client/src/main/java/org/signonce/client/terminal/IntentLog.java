@@ -19,9 +19,9 @@ import org.signonce.runtime.disk.LogSeal;
 import org.signonce.runtime.storage.RecordLog;
 
 /**
- * The durable set of intents: spends that may have left the terminal and are neither accepted nor reversed.
+ * The durable set of intents: spends that may have left the terminal and are neither reversed nor provably accepted.
  *
- * <p>A record is a version byte and a sequence of entries: {@code OPEN networkId seeds signedSpend}, {@code FAIL intentId} or
+ * <p>A record is a version byte and a sequence of entries: {@code OPEN networkId seeds signedSpend}, {@code FAIL intentId}, {@code ACCEPT intentId} or
  * {@code CLOSE intentId}. In version 1, {@code OPEN} has only the spend. An intent's ID is the log position of its entry, so
  * the oldest open ID also bounds what may be deleted.
  *
@@ -35,6 +35,7 @@ final class IntentLog {
     private static final int OPEN_TAG = 1;
     private static final int CLOSE_TAG = 2;
     private static final int FAIL_TAG = 3;
+    private static final int ACCEPT_TAG = 4;
     private static final int MAX_SEED_COUNT = 2;
 
     /**
@@ -42,8 +43,9 @@ final class IntentLog {
      *
      * @param networkId null in a record of version 1
      * @param seeds those of the {@link SuccessorIds} that would prove its acceptance; empty if the tap is known to have failed
+     * @param isAccepted whether the tap is accepted, and only waits for the {@link AcceptanceRecorder}
      */
-    record Intent(SignedSpend signedSpend, @Nullable NetworkId networkId, List<Hash> seeds) {}
+    record Intent(SignedSpend signedSpend, @Nullable NetworkId networkId, List<Hash> seeds, boolean isAccepted) {}
 
     private final Environment environment;
     private final LogSeal seal;
@@ -81,8 +83,12 @@ final class IntentLog {
                     case FAIL_TAG ->
                         intents.computeIfPresent(
                                 reader.readVarint(),
-                                (_, intent) -> new Intent(intent.signedSpend(), intent.networkId(), List.of()));
-                    default -> throw new DecodeException("intent entry tag must be in [1, 3], got " + tag);
+                                (_, intent) -> new Intent(intent.signedSpend(), intent.networkId(), List.of(), false));
+                    case ACCEPT_TAG ->
+                        intents.computeIfPresent(
+                                reader.readVarint(),
+                                (_, intent) -> new Intent(intent.signedSpend(), intent.networkId(), List.of(), true));
+                    default -> throw new DecodeException("intent entry tag must be in [1, 4], got " + tag);
                 }
             }
         });
@@ -92,11 +98,11 @@ final class IntentLog {
 
     private static Intent readIntent(ByteReader reader, int version) {
         if (version == 1) {
-            return new Intent(SignedSpend.readFrom(reader), null, List.of());
+            return new Intent(SignedSpend.readFrom(reader), null, List.of(), false);
         }
         var networkId = new NetworkId(Hash.readFrom(reader));
         List<Hash> seeds = reader.readList("seed count", MAX_SEED_COUNT, Hash::readFrom);
-        return new Intent(SignedSpend.readFrom(reader), networkId, seeds);
+        return new Intent(SignedSpend.readFrom(reader), networkId, seeds, false);
     }
 
     /** Returns the new intent's ID. */
@@ -112,6 +118,12 @@ final class IntentLog {
         beginEntry(onDurable);
         record.writeByte(CLOSE_TAG).writeVarint(intentId);
         openIds.remove(intentId);
+    }
+
+    /** Records the acceptance of the tap. The intent stays open. */
+    void markAccepted(long intentId, Runnable onDurable) {
+        beginEntry(onDurable);
+        record.writeByte(ACCEPT_TAG).writeVarint(intentId);
     }
 
     /** Records that the tap can no longer be accepted. The intent stays open. */

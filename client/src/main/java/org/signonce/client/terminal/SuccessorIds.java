@@ -35,7 +35,7 @@ final class SuccessorIds {
     private record Seeds(Hash groupSeed, Hash tapSeed) {}
 
     /** A seed whose taps are all accepted, and of which no successor has been accepted yet. */
-    private record Proof(Hash seed, Hash groupSeed, List<PaymentId> issuedIds) {}
+    private record Proof(Hash seed, Hash groupSeed, List<PaymentId> issuedIds, List<Long> intentIds) {}
 
     private final RandomGenerator random;
     private final NetworkId networkId;
@@ -88,12 +88,24 @@ final class SuccessorIds {
         return List.of(seeds.groupSeed(), seeds.tapSeed());
     }
 
+    /** Returns the IDs of the intents whose acceptance the payment of {@code tap} proves. */
+    List<Long> listProvenIntents(Tap tap) {
+        return proofs.stream()
+                .filter(proof -> proof.issuedIds().contains(tap.getInvoice().paymentId()))
+                .flatMap(proof -> proof.intentIds().stream())
+                .toList();
+    }
+
     /** Requires that the acceptance is durable. */
-    void recordAcceptance(Tap tap) {
+    void recordAcceptance(Tap tap, long intentId) {
         Seeds seeds = Objects.requireNonNull(seedsByUndecidedTap.remove(tap));
         proofs.removeIf(proof -> proof.issuedIds().contains(tap.getInvoice().paymentId()));
         Hash seed = seeds.tapSeed();
+        List<Long> intentIds = new ArrayList<>(List.of(intentId));
         if (seeds.groupSeed().equals(groupSeed) && --undecidedMemberCount == 0) {
+            proofs.stream()
+                    .filter(proof -> proof.groupSeed().equals(groupSeed))
+                    .forEach(proof -> intentIds.addAll(proof.intentIds()));
             proofs.removeIf(proof -> proof.groupSeed().equals(groupSeed));
             seed = groupSeed;
             startGroup();
@@ -101,7 +113,7 @@ final class SuccessorIds {
         if (proofs.size() == MAX_PROOF_COUNT) {
             proofs.removeFirst();
         }
-        proofs.addLast(new Proof(seed, seeds.groupSeed(), new ArrayList<>()));
+        proofs.addLast(new Proof(seed, seeds.groupSeed(), new ArrayList<>(), intentIds));
     }
 
     void recordFailure(Tap tap) {

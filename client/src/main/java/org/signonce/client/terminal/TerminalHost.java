@@ -44,6 +44,7 @@ public final class TerminalHost {
     private static final long MIN_HEDGE_DELAY_MILLIS = 150;
     private static final Duration REVERSAL_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(5);
+    private static final long CLOSE_NOTE_TIMEOUT_MILLIS = 2_000;
     /** A log of version 1 does not mark failed taps, and only its newest intents can have been undecided. */
     private static final int MAX_CHECKED_VERSION_1_INTENTS = 4;
 
@@ -59,6 +60,7 @@ public final class TerminalHost {
     private final PaymentFinder finder;
     private final IntentLog intents;
     private final ReversalQueue reversals;
+    private final AcceptanceRecorder acceptances;
 
     private @Nullable SuccessorIds successors;
     private int undecidedTapCount;
@@ -78,6 +80,7 @@ public final class TerminalHost {
         this.finder = new PaymentFinder(environment, router, client);
         this.intents = new IntentLog(environment, config.flushIntervalMicros());
         this.reversals = new ReversalQueue(environment, networkId, router, this::finishReversal);
+        this.acceptances = new AcceptanceRecorder(environment, router, intents);
     }
 
     /** Opens or creates the intent log and starts to reverse the intents that it holds. */
@@ -205,13 +208,25 @@ public final class TerminalHost {
         intents.awaitDurable(onDurable);
     }
 
-    /** Refuses further taps, and runs {@code onClosed} once each submitted tap has its result and the log is durable. */
+    /**
+     * Refuses further taps, and runs {@code onClosed} once each submitted tap has its result and the log is durable. It waits up
+     * to 2 s for the ledger to note the last acceptances, which the next opening otherwise repeats.
+     */
     public void close(Runnable onClosed) {
         isClosed = true;
         if (unreportedTapCount == 0) {
-            intents.awaitDurable(onClosed);
+            acceptances.startFlush();
+            awaitNotes(environment.getMonotonicMillis() + CLOSE_NOTE_TIMEOUT_MILLIS, onClosed);
         } else {
             environment.schedule(CLOSE_POLL_INTERVAL, () -> close(onClosed));
+        }
+    }
+
+    private void awaitNotes(long deadlineMillis, Runnable onDurable) {
+        if (acceptances.hasPendingNotes() && environment.getMonotonicMillis() < deadlineMillis) {
+            environment.schedule(CLOSE_POLL_INTERVAL, () -> awaitNotes(deadlineMillis, onDurable));
+        } else {
+            intents.awaitDurable(onDurable);
         }
     }
 
@@ -220,7 +235,9 @@ public final class TerminalHost {
         int uncheckedCount = recovered.size() - MAX_CHECKED_VERSION_1_INTENTS;
         for (Map.Entry<Long, IntentLog.Intent> intent : recovered.entrySet()) {
             boolean isRecent = uncheckedCount-- <= 0;
-            if (checkNetwork(intent.getValue())) {
+            if (intent.getValue().isAccepted()) {
+                resumeAcceptance(intent.getKey(), intent.getValue(), credentials);
+            } else if (checkNetwork(intent.getValue())) {
                 resumeReversal(intent.getKey(), intent.getValue(), credentials, isRecent);
             }
         }
@@ -269,17 +286,28 @@ public final class TerminalHost {
         undecidedTapCount--;
 
         if (outcome.isAccepted()) {
-            intents.closeIntent(attempt.intentId, () -> {
-                if (successors != null) {
-                    successors.recordAcceptance(tap);
-                }
-                reportResult(attempt, TapResult.ACCEPTED);
-            });
+            acceptTap(tap, attempt);
         } else if (outcome.refusal() != null) {
             failTap(tap, attempt, new TapResult(TapResult.Status.REFUSED, outcome.refusal(), true));
         } else {
             failTap(tap, attempt, TapResult.TIMED_OUT);
         }
+    }
+
+    private void acceptTap(Tap tap, Tap.Attempt attempt) {
+        SuccessorIds successorIds = successors;
+        if (successorIds == null) {
+            intents.closeIntent(attempt.intentId, () -> reportResult(attempt, TapResult.ACCEPTED));
+            return;
+        }
+        successorIds.listProvenIntents(tap).forEach(acceptances::removeAcceptance);
+        intents.markAccepted(attempt.intentId, () -> {
+            successorIds.recordAcceptance(tap, attempt.intentId);
+            acceptances.addAcceptance(
+                    attempt.intentId,
+                    new PaymentLookup(tap.credential, tap.getInvoice().paymentId()));
+            reportResult(attempt, TapResult.ACCEPTED);
+        });
     }
 
     /** Waits for no log write: an intent that is open at a restart is reversed. */
@@ -298,6 +326,18 @@ public final class TerminalHost {
         attempt.callback.accept(result);
     }
 
+    /** Unlike a reversal, a pending note does not tie the log to its network and terminal. */
+    private void resumeAcceptance(long intentId, IntentLog.Intent intent, CredentialSource credentials) {
+        Spend spend = intent.signedSpend().spend();
+        GatewayCredential credential = credentials.findCredential(
+                spend.payee().key(), spend.paymentId().terminalId());
+        if (credential != null && networkId.equals(intent.networkId())) {
+            acceptances.addAcceptance(intentId, new PaymentLookup(credential, spend.paymentId()));
+        } else {
+            intents.closeIntent(intentId, () -> {});
+        }
+    }
+
     private void resumeReversal(
             long intentId, IntentLog.Intent intent, CredentialSource credentials, boolean isRecent) {
         SignedSpend signedSpend = intent.signedSpend();
@@ -314,7 +354,7 @@ public final class TerminalHost {
         Encodable version1Seed = writer -> writer.write(credential).write(paymentId);
         List<? extends Encodable> seeds =
                 intent.networkId() == null && successors != null && isRecent ? List.of(version1Seed) : intent.seeds();
-        finder.findAny(SuccessorIds.listLookups(networkId, credential, seeds), wasAccepted -> {
+        findAcceptance(new PaymentLookup(credential, paymentId), seeds, wasAccepted -> {
             if (wasAccepted) {
                 LOGGER.warn(
                         "The terminal's log is an outdated copy: paymentId={} was accepted, so it is not reversed",
@@ -322,6 +362,17 @@ public final class TerminalHost {
                 intents.closeIntent(intentId, () -> pendingReversalCount--);
             } else {
                 reversals.add(intentId, new ReversalRequest(credential, signedSpend, List.of()));
+            }
+        });
+    }
+
+    /** A tap without {@code seeds} is known to have failed. */
+    private void findAcceptance(PaymentLookup tap, List<? extends Encodable> seeds, Consumer<Boolean> callback) {
+        finder.findAny(SuccessorIds.listLookups(networkId, tap.credential(), seeds), hasSuccessor -> {
+            if (hasSuccessor || seeds.isEmpty()) {
+                callback.accept(hasSuccessor);
+            } else {
+                acceptances.findAcceptance(tap, callback);
             }
         });
     }

@@ -88,6 +88,14 @@ public final class GatewayRpcServer {
                         new PaymentQuery(lookup.credential().merchant(), List.of(), List.of(lookup.paymentId()), true),
                         result -> result.map(PaymentHistory::getSpend).sendTo(responder)));
         network.register(
+                GatewayMethods.RECORD_ACCEPTANCE,
+                (_, tap, responder) ->
+                        settlements.getAcceptances().recordAcceptance(tap, result -> result.sendTo(responder)));
+        network.register(
+                GatewayMethods.FIND_ACCEPTANCE,
+                (_, tap, responder) ->
+                        settlements.getAcceptances().findAcceptance(tap, result -> result.sendTo(responder)));
+        network.register(
                 GatewayMethods.GET_TIME_BOUND,
                 (_, _, responder) -> timeBound
                         .getBoundMillis()

@@ -55,6 +55,7 @@ public final class SettlementService {
     private final Supplier<SigningKey> reversalKey;
     private final LedgerClient ledger;
     private final ReversalService reversals;
+    private final AcceptanceNotes acceptances;
     private final FairShareLimiter<PublicKey> openRequests = new FairShareLimiter<>();
     private final RoundRobinQueue<PublicKey, Lookup> waitingLookups = new RoundRobinQueue<>();
     private int runningLookupCount;
@@ -75,6 +76,11 @@ public final class SettlementService {
         this.reversalKey = reversalKey;
         this.ledger = ledger;
         this.reversals = reversals;
+        this.acceptances = new AcceptanceNotes(environment, networkId, authorizer, reversalKey, ledger);
+    }
+
+    public AcceptanceNotes getAcceptances() {
+        return acceptances;
     }
 
     /** See {@link ReversalService#reverseTaps}. A debt is looked up again, because a repeated request gets a stored outcome. */

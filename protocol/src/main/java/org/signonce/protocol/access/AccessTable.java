@@ -169,6 +169,8 @@ public final class AccessTable {
                     define(GatewayMethods.REVERSE_PAYMENTS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.REFUND_PAYMENTS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.FIND_PAYMENT, Kind.TERMINAL, API_KEY),
+                    define(GatewayMethods.RECORD_ACCEPTANCE, Kind.TERMINAL, API_KEY),
+                    define(GatewayMethods.FIND_ACCEPTANCE, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.GET_PAYMENT_STATUS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.COMPLETE_SPENDS, Kind.OPEN, BEARER),
                     define(GatewayMethods.RELEASE_COINS, Kind.OPEN, BEARER),

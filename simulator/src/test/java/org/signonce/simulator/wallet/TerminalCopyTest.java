@@ -1,7 +1,6 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,17 +14,24 @@ import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.PaymentLookup;
+import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.simulated.SimulatedDisk;
 
 /** A copy of a terminal's directory that was made during a tap. */
 class TerminalCopyTest {
     private final Shop shop = new Shop(1);
 
-    /** Without a later payment, the copy is exactly what a crash before the acceptance leaves. */
     @ParameterizedTest
-    @CsvSource({"true, 300", "false, 0"})
-    void reversesTheTapOnlyIfTheLedgerKnowsNoLaterPayment(boolean hasLaterPayment, long expectedBalance) {
+    @CsvSource({"true, 300", "false, 100"})
+    void keepsAnAcceptedTapPaid(boolean hasLaterPayment, long expectedBalance) {
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         openTerminal();
         Tap tap = shop.beginTap(100);
@@ -52,12 +58,6 @@ class TerminalCopyTest {
 
         assertThat(shop.terminal.getPendingReversalCount()).isZero();
         assertThat(shop.getMerchantBalance()).isEqualTo(expectedBalance);
-        if (!hasLaterPayment) {
-            long balance = shop.getMerchantBalance();
-            expectFailure(
-                    "a copy that was taken during a process's last tap reverses that tap",
-                    () -> assertThat(balance).isEqualTo(100));
-        }
     }
 
     @ParameterizedTest
@@ -94,7 +94,7 @@ class TerminalCopyTest {
     }
 
     @Test
-    void tapsAfterARestartDoNotProveAnEarlierAcceptance() {
+    void keepsTheLastTapBeforeARestartPaid() {
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
         openTerminal();
         Tap tap = shop.beginTap(100);
@@ -113,10 +113,82 @@ class TerminalCopyTest {
         openTerminal();
         shop.runBatches(6);
 
-        long balance = shop.getMerchantBalance();
-        expectFailure(
-                "a copy that was taken during a process's last tap reverses that tap",
-                () -> assertThat(balance).isEqualTo(300));
+        assertThat(shop.getMerchantBalance()).isEqualTo(300);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 100", "false, 0"})
+    void agreesWithAnOriginalThatLostPowerAndRestarted(boolean wasAccepted, long expectedBalance) {
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        openTerminal();
+        Tap tap = shop.beginTap(100);
+        List<TapResult> results = new ArrayList<>();
+        shop.terminal.submit(tap, shop.await(device.wallet.pay(tap.getInvoice())), Duration.ofSeconds(3), results::add);
+        shop.simulation.awaitCompletion(shop.terminal::awaitDurable);
+        SimulatedDisk copy = shop.terminalMachine.getDisk().copyDurable();
+        shop.simulation.runUntil(() -> !wasAccepted || !results.isEmpty(), Duration.ofSeconds(3));
+        shop.isolate("ledger");
+        openTerminal();
+        shop.runBatches(5);
+        shop.simulation.getNetwork().heal();
+        shop.runBatches(20);
+
+        shop.terminalMachine.losePower();
+        shop.terminalMachine.replaceDisk(copy);
+        openTerminal();
+        shop.runBatches(6);
+
+        assertThat(shop.terminal.getPendingReversalCount()).isZero();
+        assertThat(shop.getMerchantBalance()).isEqualTo(expectedBalance);
+    }
+
+    @Test
+    void notesOnlyTheLastTapOfABusyTerminal() {
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        openTerminal();
+        List<Payment> payments =
+                Stream.generate(() -> device.payAccepted(10)).limit(3).toList();
+        shop.runBatches(3);
+
+        assertThat(payments)
+                .map(payment -> callGateway(GatewayMethods.FIND_ACCEPTANCE, shop.credential, payment))
+                .containsExactly("NOT_FOUND", "NOT_FOUND", "success");
+    }
+
+    @Test
+    void onlyItsOwnTerminalNotesATap() {
+        Payment payment = shop.createWallet(Shop.MANUAL).fundLocks(1_000).payAccepted(10);
+        GatewayCredential other = new TokenAuthority(shop.testbed.acquirerSecrets.tokenSecret())
+                .issueTerminalCredential(shop.credential.merchant(), 2);
+        var forged = new GatewayCredential(shop.credential.merchant(), 1, Hash.ZERO);
+
+        assertThat(callGateway(GatewayMethods.RECORD_ACCEPTANCE, other, payment))
+                .isEqualTo("FORBIDDEN");
+        assertThat(callGateway(GatewayMethods.RECORD_ACCEPTANCE, forged, payment))
+                .isEqualTo("UNAUTHENTICATED");
+        assertThat(callGateway(GatewayMethods.FIND_ACCEPTANCE, shop.credential, payment))
+                .isEqualTo("NOT_FOUND");
+    }
+
+    private String callGateway(Method<PaymentLookup, Empty> method, GatewayCredential credential, Payment payment) {
+        CallResult<Empty> result = shop.simulation.await(callback -> shop.simulation
+                .addClientMachine("client-" + shop.simulation.getMachines().size())
+                .boot()
+                .getNetwork()
+                .call(
+                        shop.testbed
+                                .directory
+                                .gatewayGroups()
+                                .getFirst()
+                                .members()
+                                .getFirst(),
+                        method,
+                        new PaymentLookup(credential, payment.spend().paymentId()),
+                        Duration.ofSeconds(3),
+                        callback));
+        return result instanceof CallResult.Failure<Empty> failure
+                ? failure.code().name()
+                : "success";
     }
 
     private void openTerminal() {

@@ -69,6 +69,14 @@ public final class GatewayMethods {
     public static final Method<PaymentLookup, Spend> FIND_PAYMENT = new Method<>(
             441, "gateway.find_payment", Access.PUBLIC, Codec.of(PaymentLookup::readFrom), Codec.of(Spend::readFrom));
 
+    /** Notes on the ledger that the terminal has accepted this tap, so that an outdated copy of its store does not reverse it. */
+    public static final Method<PaymentLookup, Empty> RECORD_ACCEPTANCE = new Method<>(
+            460, "gateway.record_acceptance", Access.PUBLIC, Codec.of(PaymentLookup::readFrom), Empty.CODEC);
+
+    /** Fails with {@code NOT_FOUND} unless {@link #RECORD_ACCEPTANCE} has noted this tap. */
+    public static final Method<PaymentLookup, Empty> FIND_ACCEPTANCE =
+            new Method<>(461, "gateway.find_acceptance", Access.PUBLIC, Codec.of(PaymentLookup::readFrom), Empty.CODEC);
+
     /**
      * Completes voided spends, for any caller. The outcome is {@code VOIDED} if the gateway has taken on the work or the
      * spend is already complete. Any other state is that of a spend which is not voided, and which the gateway ignores.
