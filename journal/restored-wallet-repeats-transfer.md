@@ -23,9 +23,12 @@ an interrupted list looks like one whose rest was refused and then paid under ne
 | Waiting only if the unsettled coins cover the amount | An ID that is reused with a larger amount would pay |
 | Returning the unsettled transfer | Guarantors keep only its ID |
 
-Paid invoices stay unknown, because a wallet pays offline. A terminal takes one payment for each invoice, and gateways refuse a second spend of its payment ID.
+`read_transfers` also lists taps, whose invoices the wallet then refuses, and transfers to the own key. An invoice whose tap the wallet has not read yet looks like an unpaid one, and `pay` must work offline, so that one is signed again.
+A terminal takes one payment for each invoice, and gateways refuse a second spend of its payment ID.
 
-**Cost.** A new method, and one index entry for each sender and block. Such a wallet's first transfer needs the ledger and its index, and its first refresh waits up to 2 s for them.
+A funding's nonce is derived from its request ID, and `read_fundings` lists the nonces. The wallet finds the terms of the lock by hashing candidates, because the ledger does not keep them by operation.
+
+**Cost.** Two new methods, and one index entry for each payer and block, which makes about three for a tap instead of two. A restore reads all taps of its key. Such a wallet's first transfer needs the ledger and its index, and its first refresh waits up to 2 s for them.
 Coins of the lost device that cannot be released, or a committee without a quorum, stop its transfers, at worst until the fallback time. `pay` and `sweep` still work.
 A ledger of an earlier release lists nothing, so the wallet asks again; a tester (a model) found that the first version took that for an empty list. TypeScript signs once more for each transfer.
 The same tester found that `wallet create` took its new key for an existing one, and so could not send while the archive was absent.

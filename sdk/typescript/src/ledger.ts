@@ -192,6 +192,18 @@ const operatorRecordCodec = struct({
 const positionCodec = struct({ height: varint, blockIndex: count, eventIndex: count });
 export type Position = ReturnType<typeof positionCodec.read>;
 
+/** An applied `fund` operation, and the batch that holds it. */
+export type Funding = { operationId: Hex; nonce: bigint; amount: bigint; height: bigint };
+
+export const fundingCodec = struct<Funding>({ operationId: hashCodec, nonce: u64, amount: varint, height: varint });
+const movementQueryCodec = struct({
+  account: keyCodec,
+  minHeight: varint,
+  maxHeight: varint,
+  maxIndex: varint,
+  limit: count,
+});
+
 const METHODS = {
   submitOperations: {
     id: 301,
@@ -229,7 +241,7 @@ const METHODS = {
   /** Only for a query that matches no movement. */
   getMovements: {
     id: 329,
-    request: struct({ account: keyCodec, minHeight: varint, maxHeight: varint, maxIndex: varint, limit: count }),
+    request: movementQueryCodec,
     response: struct({ account: keyCodec, newestIndex: varint, netAmount: u64, entryCount: count }),
   },
   getAccount: {
@@ -283,6 +295,11 @@ const METHODS = {
     id: 358,
     request: struct({ owner: keyCodec, start: positionCodec }),
     response: struct({ spends: list(spendCodec), next: positionCodec, hasMore: bool }),
+  },
+  readFundings: {
+    id: 359,
+    request: movementQueryCodec,
+    response: struct({ fundings: list(fundingCodec), nextMaxIndex: varint }),
   },
   getRegistry: {
     id: 339,
@@ -340,8 +357,12 @@ function validateKeys(operation: Operation): Operation {
   }
 }
 
-export function createOperationBody(signer: Hex, operation: Operation): OperationBody {
-  return { signer, nonce: BigInt(`0x${generateHex(8)}`), operation: validateKeys(operation) };
+export function createOperationBody(
+  signer: Hex,
+  operation: Operation,
+  nonce = BigInt(`0x${generateHex(8)}`),
+): OperationBody {
+  return { signer, nonce, operation: validateKeys(operation) };
 }
 
 /** Signs with a random nonce. To retry, submit the returned object again: the ledger runs it once. */
@@ -486,17 +507,22 @@ export class Ledger {
     return provenLocks;
   }
 
-  /** Returns a page of one partition's paid transfers from `owner` to other keys, oldest first, or null if it is not upgraded. */
+  /** Returns a page of one partition's paid spends of `owner`, oldest first, or null if it is not upgraded. */
   readTransfers(partition: Endpoint, owner: Hex, start: Position) {
+    return this.#callIfSupported(partition, METHODS.readTransfers, { owner, start });
+  }
+
+  /** Returns the fundings among 256 movements of `account` up to `maxIndex`, newest first, or null if the ledger is not upgraded. */
+  readFundings(account: Hex, maxIndex = VARINT_LIMIT - 1n) {
+    const query = { account, minHeight: 0n, maxHeight: VARINT_LIMIT - 1n, maxIndex, limit: 256 };
+    return this.#callIfSupported(this.#network.getAccountPartition(account), METHODS.readFundings, query);
+  }
+
+  #callIfSupported<Q, R>(partition: Endpoint, method: Method<Q, R>, request: NoInfer<Q>): Promise<R | null> {
     const deadline = new Deadline(this.#timeoutMillis);
-    return retryUntil("the reading of earlier transfers", deadline, () =>
+    return retryUntil(`ledger method ${method.id}`, deadline, () =>
       this.#transport
-        .call(
-          partition,
-          METHODS.readTransfers,
-          { owner, start },
-          Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS),
-        )
+        .call(partition, method, request, Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS))
         .catch((error) => {
           if (error instanceof CallError && error.code === "UNKNOWN_METHOD") return null;
           throw error;

@@ -115,8 +115,8 @@ export class WalletContext {
     return Math.max(performance.now() - this.#openedMillis, ledgerMillis) >= this.#releaseDelayMillis;
   }
 
-  async signOperation(operation: Operation): Promise<SignedOperation> {
-    const body = createOperationBody(this.owner, operation);
+  async signOperation(operation: Operation, nonce?: bigint): Promise<SignedOperation> {
+    const body = createOperationBody(this.owner, operation, nonce);
     return { body, signature: await this.signer.sign(computeOperationId(this.network.networkId, body)) };
   }
 

@@ -3,10 +3,13 @@ import { computeHash } from "./crypto.js";
 import type { Position } from "./ledger.js";
 import { type Spend, spendCodec } from "./objects.js";
 import { computeBackoffMillis, Deadline, sleep, sleepInBackground } from "./retry.js";
+import type { Change } from "./store.js";
 import type { Endpoint } from "./transport.js";
 import { CallError } from "./transport.js";
 import { hasUntrackedCoins } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
+import { EarlierFundings } from "./wallet-earlier-fundings.js";
+import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
 
 const TRANSFER_PREFIX = "earlier-transfer/";
 const SCAN_KEY = "transfers";
@@ -18,7 +21,7 @@ const SETTLEMENT_TIMEOUT_MILLIS = 15_000;
 const transferCodec = prefixed(1, spendCodec);
 
 /**
- * Copies the transfers that a key made before its wallet's store existed from the ledger, so that a repeated request finds
+ * Copies the transfers and payments that a key made before its wallet's store existed from the ledger, so that a repeated request finds
  * them. It reads on until the ledger has consumed every coin that was signed elsewhere, because such a coin may belong to a
  * transfer that is still on its way.
  */
@@ -27,7 +30,14 @@ export class EarlierTransfers {
   #runningRead: Promise<boolean> | undefined;
   #hasStarted = false;
 
-  constructor(readonly context: WalletContext) {}
+  readonly fundings: EarlierFundings;
+
+  constructor(
+    readonly context: WalletContext,
+    readonly invoices: PaidInvoices,
+  ) {
+    this.fundings = new EarlierFundings(context);
+  }
 
   get isIncomplete(): boolean {
     return this.context.state.pendingScans.entries.get(SCAN_KEY) ?? false;
@@ -49,13 +59,17 @@ export class EarlierTransfers {
     return computeHash(network.networkId, "wallet/request-nonce", signature).slice(0, NONCE_DIGITS);
   }
 
+  findKnownTransfer(nonce: Hex): Promise<Spend | undefined> {
+    return this.context.state.store.read(TRANSFER_PREFIX + nonce, transferCodec);
+  }
+
   /** Returns `undefined` only once every earlier transfer is known. Rejects while coins that were signed elsewhere stay unsettled. */
   async findTransfer(nonce: Hex, synchronize: () => Promise<unknown>): Promise<Spend | undefined> {
     const deadline = new Deadline(SETTLEMENT_TIMEOUT_MILLIS);
     for (let attemptIndex = 0; ; attemptIndex++) {
       const isComplete =
         !this.isIncomplete || (await synchronize().then(() => !this.isIncomplete || this.#shareRead()));
-      const spend = await this.context.state.store.read(TRANSFER_PREFIX + nonce, transferCodec);
+      const spend = await this.findKnownTransfer(nonce);
       if (isComplete || spend !== undefined) return spend;
       if (deadline.remainingMillis === 0) {
         throw new CallError(
@@ -92,10 +106,17 @@ export class EarlierTransfers {
     const { network, owner, state } = context;
     const isLastRead = !hasUntrackedCoins(state);
     const partitions = context.knownCommittees.map(({ id }) => network.getOwnerPartition({ committeeId: id, owner }));
-    let isListed = true;
+    let isListed = await this.fundings.readFundings();
     for (const partition of new Set(partitions)) isListed = (await this.#readPages(partition)) && isListed;
     if (isLastRead && isListed) await state.write([state.pendingScans.set(SCAN_KEY, false)]);
     return isLastRead || !isListed;
+  }
+
+  #restoreSpend(spend: Spend): Change[] {
+    const { owner, payee, paymentId } = spend;
+    if (payee.kind === "lock") return [{ key: TRANSFER_PREFIX + paymentId.nonce, value: encode(transferCodec, spend) }];
+    const digest = computeInvoiceDigest(this.context.network.networkId, owner, payee.account, paymentId);
+    return this.invoices.has(digest) ? [] : this.invoices.add(digest);
   }
 
   /** Returns false if the partition is not upgraded, and so lists no transfers yet. */
@@ -108,12 +129,7 @@ export class EarlierTransfers {
         this.#nextPositionByPartition.get(partition) ?? FIRST_POSITION,
       );
       if (page === null) return false;
-      await state.write(
-        page.spends.map((spend) => ({
-          key: TRANSFER_PREFIX + spend.paymentId.nonce,
-          value: encode(transferCodec, spend),
-        })),
-      );
+      await state.write(page.spends.flatMap((spend) => this.#restoreSpend(spend)));
       this.#nextPositionByPartition.set(partition, page.next);
       hasMore = page.hasMore;
     }

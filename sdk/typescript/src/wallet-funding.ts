@@ -3,6 +3,8 @@ import type { LedgerOutcome, LockStatus, SignedOperation } from "./ledger.js";
 import { amountCodec, computeLockId } from "./objects.js";
 import type { Change } from "./store.js";
 import type { WalletContext } from "./wallet-context.js";
+import { deriveOperationNonce } from "./wallet-earlier-fundings.js";
+import type { EarlierTransfers } from "./wallet-earlier-transfers.js";
 import { WalletError } from "./wallet-error.js";
 import { isDueForRenewal, listQueuedLockIds } from "./wallet-renewal.js";
 import {
@@ -28,7 +30,10 @@ function requireApplied(outcome: LedgerOutcome, amount: bigint): void {
 
 /** Moves money between a wallet's ledger account and its locks. Each method but `fundLock` must run as a ledger task. */
 export class LockFunder {
-  constructor(readonly context: WalletContext) {}
+  constructor(
+    readonly context: WalletContext,
+    readonly earlier: EarlierTransfers,
+  ) {}
 
   async fundLock(amount: bigint, { requestId }: RequestOptions): Promise<Hex> {
     encode(amountCodec, amount);
@@ -46,9 +51,16 @@ export class LockFunder {
           throw createReuseError(requestKey);
         }
         if (funding === undefined) {
-          funding = await this.#storeFunding(amount, (signed) => [
-            requests.set(requestKey, { transfer: undefined, funding: signed, answeredAtMillis: undefined }),
-          ]);
+          const requestNonce = requestId === undefined ? undefined : await this.earlier.deriveNonce(requestKey);
+          const earlierLockId = requestNonce && (await this.#findEarlierLockId(requestKey, requestNonce, amount));
+          if (earlierLockId !== undefined) return earlierLockId;
+          funding = await this.#storeFunding(
+            amount,
+            (signed) => [
+              requests.set(requestKey, { transfer: undefined, funding: signed, answeredAtMillis: undefined }),
+            ],
+            requestNonce === undefined ? undefined : deriveOperationNonce(requestNonce),
+          );
         }
         const outcome = await this.#submitFunding(funding);
         await (requestId === undefined
@@ -132,7 +144,20 @@ export class LockFunder {
     await state.write(lockIds.filter(isFinished).map((lockId) => state.withdrawals.delete(lockId)));
   }
 
-  #computeLockId(funding: SignedOperation): Hex {
+  /** Returns the lock that this request has funded before the wallet's store existed. */
+  async #findEarlierLockId(requestKey: string, requestNonce: Hex, amount: bigint): Promise<Hex | undefined> {
+    const { fundings, isIncomplete } = this.earlier;
+    if (isIncomplete) await fundings.readFundings();
+    if (await this.earlier.findKnownTransfer(requestNonce)) throw createReuseError(requestKey);
+    const funding = await fundings.findFunding(requestNonce);
+    if (funding === undefined) return undefined;
+    await this.context.readCommittees();
+    const body = funding.amount === amount ? fundings.findBody(funding) : undefined;
+    if (body === undefined) throw createReuseError(requestKey);
+    return this.#computeLockId({ body });
+  }
+
+  #computeLockId(funding: Pick<SignedOperation, "body">): Hex {
     const { networkId } = this.context.network;
     return computeLockId(networkId, computeFundedLock(networkId, funding));
   }
@@ -141,11 +166,12 @@ export class LockFunder {
   async #storeFunding(
     amount: bigint,
     listOtherChanges: (funding: SignedOperation) => Change[],
+    nonce?: bigint,
   ): Promise<SignedOperation> {
     const { context } = this;
     const { network, state } = context;
     const terms = await context.chooseTerms(context.owner, () => false);
-    const funding = await context.signOperation({ kind: "fund", locks: [{ terms, amount }] });
+    const funding = await context.signOperation({ kind: "fund", locks: [{ terms, amount }] }, nonce);
     const id = this.#computeLockId(funding);
     await state.write([
       state.fundings.set(id, funding),

@@ -107,7 +107,7 @@ export function expireRequests({ requests, clock }: WalletState, timeMillis: big
 }
 
 /** Returns the lock of a wallet's own funding, which has exactly one. */
-export function computeFundedLock(networkId: Hex, { body }: SignedOperation): Lock {
+export function computeFundedLock(networkId: Hex, { body }: Pick<SignedOperation, "body">): Lock {
   const order = body.operation.kind === "fund" ? body.operation.locks[0] : undefined;
   if (order === undefined) throw new TypeError(`an operation of kind=${body.operation.kind} funds no lock`);
   return {

@@ -59,6 +59,7 @@ export class TransferSender {
       const paid = await this.earlier.findTransfer(nonce, this.synchronize);
       if (paid !== undefined && !isEqual(paid)) throw createReuseError(requestKey);
       if (paid !== undefined) return { spendId: computeSpendId(context.network.networkId, paid), kind: "accepted" };
+      if (await this.earlier.fundings.findFunding(nonce)) throw createReuseError(requestKey);
       const [committees, timeMillis] = await context.readRecentCommittees();
       if (this.spends.maySelectExpiredLock(amount, timeMillis)) await this.synchronize();
       const isSource = ({ id }: Committee) => select()[0]?.provenLock.lock.terms.committeeId === id;

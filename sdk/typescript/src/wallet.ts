@@ -53,10 +53,10 @@ export class Wallet {
     this.ledger = context.ledger;
     this.#context = context;
     this.#spends = new SpendSigner(context, invoices);
-    this.#transfers = new TransferSender(context, this.#spends, new EarlierTransfers(context), () =>
+    this.#transfers = new TransferSender(context, this.#spends, new EarlierTransfers(context, invoices), () =>
       this.synchronize(),
     );
-    this.#funder = new LockFunder(context);
+    this.#funder = new LockFunder(context, this.#transfers.earlier);
     this.#seed = seed;
   }
 

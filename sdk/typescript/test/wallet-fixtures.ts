@@ -36,7 +36,7 @@ export const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
 export const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
 export const [GET_STATUS, GET_MOVEMENTS] = [311, 329];
 export const GET_ANNOUNCEMENTS = 12;
-export const [PROVE_LOCKS, READ_TRANSFERS] = [347, 358];
+export const [PROVE_LOCKS, READ_TRANSFERS, READ_FUNDINGS] = [347, 358, 359];
 const FIRST_OPERATOR_PORT = 100;
 const { networkId } = ANCHORS;
 const OPERATOR_SIGNERS = Array.from({ length: 14 }, () => new SigningKey(generateHex(32)));
@@ -222,6 +222,7 @@ export class MockNetwork extends MockTransport {
         const spends = this.#transfers.slice(start.eventIndex, start.eventIndex + 1);
         return { spends, next: { ...start, eventIndex: start.eventIndex + spends.length }, hasMore: spends.length > 0 };
       },
+      [READ_FUNDINGS]: () => ({ fundings: [], nextMaxIndex: 0n }),
       [GET_ANNOUNCEMENTS]: () => [],
       [GET_ACCOUNT]: () => ({ balance: this.#accountBalance, refundDebt: 0n }),
       [GET_OWNER_LOCKS]: ({ committeeId }: { committeeId: number }) => ({
@@ -337,7 +338,7 @@ export class MockNetwork extends MockTransport {
     this.#decisions.set(spendId, { outcome: isVoided ? "returned" : "settled", height: this.#height + 1n });
     this.#consumeRanges(inputs);
     if (payee.kind === "account" && (isVoided || payee.account === owner)) this.#creditInTransit += sumAmounts(inputs);
-    if (payee.kind === "lock" && payee.terms.owner !== owner) this.#transfers.push(spend);
+    if (!isVoided) this.#transfers.push(spend);
     if (payee.kind === "lock" && payee.terms.owner === owner) {
       this.statuses.push(createLockStatus(owner, sumAmounts(inputs), payee.terms, spendId));
     }

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { decode } from "../src/codec.js";
 import type { PaymentRequest } from "../src/gateway.js";
-import { type LockStatus, signedOperationCodec } from "../src/ledger.js";
+import { computeOperationId, type LockStatus, signedOperationCodec } from "../src/ledger.js";
 import { Network } from "../src/network.js";
 import type { Payment } from "../src/objects.js";
 import { Store } from "../src/store.js";
@@ -17,6 +17,7 @@ import {
   createReceipt,
   createWallet,
   NETWORK,
+  READ_FUNDINGS,
   READ_TRANSFERS,
   SUBMIT_OPERATIONS,
   SUBMIT_PAYMENTS,
@@ -249,4 +250,41 @@ test("a restored wallet signs no transfer while an earlier one has not reached t
   assert.deepEqual(await restored.send(...ORDER), outcome);
   assert.equal(restored.getBalance().spendable, 600n);
   assert.equal((await restored.send(ANCHORS.ledgerKey, 1n, { requestId: "order-2" })).kind, "accepted");
+});
+
+test("a restored wallet recognizes the request ID of a funding", async (context) => {
+  const { wallet, transport } = await createWallet(context);
+  transport.sealBatches(5n);
+  const lockId = await wallet.fund(300n, { requestId: "top-up" });
+  const submission = transport.getCalls(SUBMIT_OPERATIONS)[0]?.request as Uint8Array;
+  const { body } = decode(signedOperationCodec, submission.subarray(1));
+  const funding = {
+    operationId: computeOperationId(NETWORK.networkId, body),
+    nonce: body.nonce,
+    amount: 300n,
+    height: 90n,
+  };
+  transport.handlers[READ_FUNDINGS] = ({ maxIndex }: { maxIndex: bigint }) =>
+    maxIndex === 1n ? { fundings: [funding], nextMaxIndex: 0n } : { fundings: [], nextMaxIndex: 1n };
+  const restored = await Wallet.restore(NETWORK, createDirectory(), wallet.takeRecoveryCode() as string, { transport });
+  context.after(() => restored.close());
+
+  assert.equal(await restored.fund(300n, { requestId: "top-up" }), lockId);
+  await assert.rejects(restored.fund(1n, { requestId: "top-up" }), { code: "payment_id_reused" });
+  await assert.rejects(restored.send(ANCHORS.ledgerKey, 1n, { requestId: "top-up" }), { code: "payment_id_reused" });
+  assert.equal(transport.getCalls(SUBMIT_OPERATIONS).length, 1);
+});
+
+test("a restored wallet refuses a paid invoice, and a funding with the ID of a transfer", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  const invoice = createInvoice(100n);
+  transport.startGateways();
+  transport.submit(await wallet.pay(invoice));
+  await wallet.send(...ORDER);
+  const restored = await Wallet.restore(NETWORK, createDirectory(), wallet.takeRecoveryCode() as string, { transport });
+  context.after(() => restored.close());
+  await restored.synchronize();
+
+  await assert.rejects(restored.pay(invoice), { code: "payment_id_reused" });
+  await assert.rejects(restored.fund(400n, ORDER[2]), { code: "payment_id_reused" });
 });

@@ -258,6 +258,7 @@ final class AccessProbe implements AutoCloseable {
                 LedgerMethods.READ_TRANSFERS, new TransferQuery(account, PaymentEvent.Position.createStartOfBatch(1)));
         callMethod(LedgerMethods.GET_NOTES, new NoteQuery(account, List.of(Hash.ZERO)));
         callMethod(LedgerMethods.GET_MOVEMENTS, new MovementQuery(account, 0, Long.MAX_VALUE, Long.MAX_VALUE, 10));
+        callMethod(LedgerMethods.READ_FUNDINGS, new MovementQuery(account, 0, Long.MAX_VALUE, Long.MAX_VALUE, 10));
         callMethod(LedgerMethods.GET_OWNER_LOCKS, new OwnerLocksRequest(0, account, null));
         callMethod(LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, new ReversalKeyQuery(account, null, 10));
         callMethod(LedgerMethods.GET_ACQUIRER, account);

@@ -1,13 +1,16 @@
 package org.signonce.client.wallet;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.FundingPage;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
@@ -17,7 +20,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.disk.LogSeal;
 import org.signonce.runtime.storage.RecordLog;
 
-/** The newest finished spends and received locks of a wallet. It also answers the repetition of a finished transfer, and holds the digest and the refusals of each payout list. */
+/** The newest finished spends and received locks of a wallet. It also answers the repetition of a finished transfer, and holds the digest and the refusals of each payout list, and a restored key's earlier fundings. */
 final class HistoryLog {
     static final int MAX_RECORDS = 200_000;
 
@@ -28,6 +31,7 @@ final class HistoryLog {
 
     private static final int PAYOUT_DIGEST_FORMAT = 2;
     private static final int REFUSAL_FORMAT = 3;
+    private static final int FUNDING_FORMAT = 4;
     private static final int MAX_CODE_BYTES = 64;
 
     private final NetworkId networkId;
@@ -36,6 +40,7 @@ final class HistoryLog {
     private final SequencedMap<Key, Long> positionsByKey = new LinkedHashMap<>();
     private final SequencedMap<Key, Hash> payoutDigestsByKey = new LinkedHashMap<>();
     private final SequencedMap<Key, WalletException.Code> refusalsByKey = new LinkedHashMap<>();
+    private final Map<Long, FundingPage.Funding> fundingsByNonce = new HashMap<>();
 
     /** The nonce of a transfer's payment ID, or the start of any other entry's ID. It precedes the record, for a fast replay. */
     private record Key(long high, long low) {
@@ -67,9 +72,13 @@ final class HistoryLog {
                             refusalsByKey,
                             Key.readFrom(reader),
                             WalletException.Code.valueOf(reader.readString("refusal code", MAX_CODE_BYTES)));
+                case FUNDING_FORMAT -> {
+                    FundingPage.Funding funding = FundingPage.Funding.readFrom(reader);
+                    fundingsByNonce.put(funding.nonce(), funding);
+                }
                 default ->
                     throw new DecodeException(
-                            "history record version=%d is not in [1, %d]".formatted(format, REFUSAL_FORMAT));
+                            "history record version=%d is not in [1, %d]".formatted(format, FUNDING_FORMAT));
             }
         });
     }
@@ -115,6 +124,17 @@ final class HistoryLog {
         if (!refusalsByKey.containsKey(key)) {
             log.append(key.beginRecord(REFUSAL_FORMAT).writeString(code.name()).toByteArray());
             putNewest(refusalsByKey, key, code);
+            seal.scheduleUpdate();
+        }
+    }
+
+    Optional<FundingPage.Funding> findFunding(long nonce) {
+        return Optional.ofNullable(fundingsByNonce.get(nonce));
+    }
+
+    void appendFunding(FundingPage.Funding funding) {
+        if (fundingsByNonce.putIfAbsent(funding.nonce(), funding) == null) {
+            log.append(new ByteWriter().writeByte(FUNDING_FORMAT).write(funding).toByteArray());
             seal.scheduleUpdate();
         }
     }

@@ -3,6 +3,7 @@ package org.signonce.client.wallet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
@@ -22,6 +23,7 @@ final class LockFunder {
     private final WalletStore store;
     private final WalletState state;
     private final SigningKey key;
+    private final RandomGenerator random;
 
     private final NetworkParameters parameters;
 
@@ -30,6 +32,7 @@ final class LockFunder {
         this.store = context.store();
         this.state = store.state;
         this.key = context.key();
+        this.random = context.environment().getRandom();
         this.parameters = context.schedule().parameters();
     }
 
@@ -58,10 +61,15 @@ final class LockFunder {
         return Futures.call(callback -> ledger.submitOperation(ledger.signOperation(operation, key), callback));
     }
 
+    /** Funds a lock for the wallet's own maintenance. */
+    CompletableFuture<Lock> fundLock(LockTerms terms, long amount) {
+        return fundLock(terms, amount, null, random.nextLong());
+    }
+
     /** Logs the operation first, so that a retry after a crash or timeout cannot fund a second lock. */
-    CompletableFuture<Lock> fundLock(LockTerms terms, long amount, @Nullable String requestKey) {
-        SignedOperation funding =
-                ledger.signOperation(new Operation.FundLocks(List.of(new LockOrder(terms, amount))), key);
+    CompletableFuture<Lock> fundLock(LockTerms terms, long amount, @Nullable String requestKey, long nonce) {
+        SignedOperation funding = SignedOperation.sign(
+                state.networkId, new Operation.FundLocks(List.of(new LockOrder(terms, amount))), nonce, key);
         state.fundings.put(funding.id(), funding);
         if (requestKey != null) {
             state.requests.addRequest(requestKey, new RequestTable.Request(funding, false, List.of()));

@@ -90,7 +90,7 @@ record LockMaintainer(
                     long amount = context.store().state.fundings.isEmpty() ? getTopUpAmount() : 0;
                     return amount == 0
                             ? CompletableFuture.completedFuture(null)
-                            : funder.fundLock(terms, amount, null).thenAccept(_ -> {});
+                            : funder.fundLock(terms, amount).thenAccept(_ -> {});
                 });
         return hasMoved.thenCombine(topUp, (result, _) -> result);
     }

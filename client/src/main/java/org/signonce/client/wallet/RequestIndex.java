@@ -81,6 +81,9 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
                 || store.history
                         .findPayoutDigest(signer.derivePaymentId(requestKey))
                         .isPresent()
+                || store.history
+                        .findFunding(signer.deriveOperationNonce(requestKey))
+                        .isPresent()
                 || findSpend(requestKey).isPresent()
                 || findSpend(createPayoutKey(requestKey, 0)).isPresent()
                 || findSpend(createLastPayoutKey(requestKey, 0)).isPresent();

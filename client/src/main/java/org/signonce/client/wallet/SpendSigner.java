@@ -49,6 +49,11 @@ final class SpendSigner {
         return new PaymentId(0, nonce.word0(), nonce.word1());
     }
 
+    /** A funding with this nonce is the record of its own request. */
+    long deriveOperationNonce(String requestKey) {
+        return derivePaymentId(requestKey).nonceHigh();
+    }
+
     /** Returns the same bytes on every call for a logged spend whose locks the wallet still holds. */
     CompletableFuture<Payment> signPayment(Spend spend) {
         List<ProvenLock> locks = spend.inputs().stream()

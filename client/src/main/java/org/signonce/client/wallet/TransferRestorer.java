@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.TransferPage;
 import org.signonce.protocol.api.ledger.TransferQuery;
@@ -11,7 +13,7 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
- * Copies the transfers that a key made before its wallet's log existed from the ledger into the history, where a repeated request
+ * Copies the transfers and payments that a key made before its wallet's log existed from the ledger into its store, where a repeated request
  * finds them. It reads on until the ledger has consumed every coin that was signed elsewhere, because such a coin may belong to a
  * transfer that is still on its way.
  */
@@ -20,11 +22,13 @@ final class TransferRestorer {
 
     private final WalletContext context;
     private final WalletState state;
+    private final FundingRestorer fundings;
     private final Map<Integer, PaymentEvent.Position> nextPositionByPartition = new HashMap<>();
     private CompletableFuture<Boolean> lastRead = CompletableFuture.completedFuture(true);
     private boolean hasStarted;
 
-    TransferRestorer(WalletContext context) {
+    TransferRestorer(WalletContext context, FundingRestorer fundings) {
+        this.fundings = fundings;
         this.context = context;
         this.state = context.store().state;
     }
@@ -63,10 +67,14 @@ final class TransferRestorer {
 
     private CompletableFuture<Boolean> readPartitions() {
         boolean isLastRead = !hasUntrackedCoins();
-        return Futures.collect(context.committees().listCommitteeIds().stream()
-                        .map(committeeId -> context.ledger().getRouting().getLockPartition(committeeId, state.owner))
-                        .distinct()
-                        .map(this::readPages)
+        return Futures.collect(Stream.concat(
+                                Stream.of(fundings.readFundings()),
+                                context.committees().listCommitteeIds().stream()
+                                        .map(committeeId -> context.ledger()
+                                                .getRouting()
+                                                .getLockPartition(committeeId, state.owner))
+                                        .distinct()
+                                        .map(this::readPages))
                         .toList())
                 .thenCompose(
                         results -> context.store().history.commitRecords().thenApply(_ -> !results.contains(false)))
@@ -75,6 +83,17 @@ final class TransferRestorer {
                     context.store().saveCheckpoint();
                     return isLastRead || !isListed;
                 });
+    }
+
+    private void restoreSpend(Spend spend) {
+        if (spend.isMerchantPayment()) {
+            if (!context.store().hasPaid(spend.payee().key(), spend.paymentId())) {
+                state.recentInvoices.add(
+                        state.computeInvoiceDigest(spend.payee().key(), spend.paymentId()));
+            }
+        } else if (!state.openSpends.containsKey(spend.paymentId())) {
+            context.store().history.appendRecord(HistoryRecord.ofRestoredTransfer(spend));
+        }
     }
 
     /** Returns false if the partition is not upgraded, and so lists no transfers yet. */
@@ -90,10 +109,8 @@ final class TransferRestorer {
                         return CompletableFuture.completedFuture(false);
                     }
                     TransferPage page = result.getOrThrow();
-                    page.spends().stream()
-                            .filter(spend -> !state.openSpends.containsKey(spend.paymentId()))
-                            .map(HistoryRecord::ofRestoredTransfer)
-                            .forEach(context.store().history::appendRecord);
+                    page.spends().forEach(this::restoreSpend);
+                    context.store().saveCheckpoint();
                     nextPositionByPartition.put(partition, page.next());
                     return page.hasMore() ? readPages(partition) : CompletableFuture.completedFuture(true);
                 });

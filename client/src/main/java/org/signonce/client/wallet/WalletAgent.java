@@ -33,6 +33,7 @@ public final class WalletAgent {
     private final SpendSigner signer;
     private final RequestIndex requests;
     private final LockFunder funder;
+    private final FundingRestorer earlierFundings;
     private final CommitteeFinder finder;
     private final WalletRefresher refresher;
     private final Maintenance maintenance;
@@ -55,7 +56,8 @@ public final class WalletAgent {
         var sender = new TransferSender(context, router, signer);
         funder = new LockFunder(context);
         finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
-        refresher = new WalletRefresher(context, timer, poller, funder, finder);
+        earlierFundings = new FundingRestorer(context);
+        refresher = new WalletRefresher(context, timer, poller, funder, finder, earlierFundings);
         var recovery = new RangeRecovery(context, timer, router);
         restoreBarrier = new RestoreBarrier(context, refresher, recovery);
         maintenance = new Maintenance(
@@ -154,10 +156,14 @@ public final class WalletAgent {
     public CompletableFuture<Lock> fund(long amount) {
         return refresher.runAfterRefresh(() -> {
             String requestKey = RequestTable.createAmountKey(amount);
-            return fundOnce(amount, requestKey).thenCompose(lock -> {
-                state.requests.removeRequest(requestKey);
-                return store.commitState().thenApply(_ -> lock);
-            });
+            return fundOnce(
+                            amount,
+                            requestKey,
+                            context.environment().getRandom().nextLong())
+                    .thenCompose(lock -> {
+                        state.requests.removeRequest(requestKey);
+                        return store.commitState().thenApply(_ -> lock);
+                    });
         });
     }
 
@@ -165,12 +171,16 @@ public final class WalletAgent {
     public CompletableFuture<Lock> fund(long amount, String requestId) {
         return Futures.run(() -> {
             String requestKey = requests.createKey(requestId, 0);
-            return refresher.runAfterRefresh(() -> fundOnce(amount, requestKey)).whenComplete((_, failure) -> {
-                if (failure == null || Futures.unwrap(failure) instanceof WalletException) {
-                    state.requests.markAnswered(requestKey);
-                    store.saveCheckpoint();
-                }
-            });
+            long nonce = signer.deriveOperationNonce(requestKey);
+            return earlierFundings
+                    .readFundings()
+                    .thenCompose(_ -> refresher.runAfterRefresh(() -> fundOnce(amount, requestKey, nonce)))
+                    .whenComplete((_, failure) -> {
+                        if (failure == null || Futures.unwrap(failure) instanceof WalletException) {
+                            state.requests.markAnswered(requestKey);
+                            store.saveCheckpoint();
+                        }
+                    });
         });
     }
 
@@ -226,16 +236,19 @@ public final class WalletAgent {
         return signer.repeatPayment(earlier);
     }
 
-    private CompletableFuture<Lock> fundOnce(long amount, String requestKey) {
+    private CompletableFuture<Lock> fundOnce(long amount, String requestKey, long nonce) {
         Arguments.requirePositive("amount", amount);
         maintenance.scheduleRound(context.schedule().parameters().batchIntervalMillis());
         return funder.repeatFunding(requestKey, amount)
+                .or(() -> earlierFundings
+                        .repeatFunding(requestKey, nonce, amount)
+                        .map(CompletableFuture::completedFuture))
                 .orElseGet(() -> finder.requireCommittee(state.owner, _ -> false)
                         .thenApply(committeeId -> context.schedule()
                                 .createTerms(state.owner, committeeId, store.clock.ledgerTimeMillis()))
                         .thenCompose(terms -> {
                             requests.validateNewKey(requestKey);
-                            return funder.fundLock(terms, amount, requestKey);
+                            return funder.fundLock(terms, amount, requestKey, nonce);
                         }));
     }
 }

@@ -32,14 +32,15 @@ final class WalletRefresher {
             OverdueTimer timer,
             CommitteePoller poller,
             LockFunder funder,
-            CommitteeFinder finder) {
+            CommitteeFinder finder,
+            FundingRestorer earlierFundings) {
         this.context = context;
         this.store = context.store();
         this.state = store.state;
         this.timer = timer;
         this.funder = funder;
         this.finder = finder;
-        this.restorer = new TransferRestorer(context);
+        this.restorer = new TransferRestorer(context, earlierFundings);
         this.watcher = new FundsWatcher(context);
         this.reader = new LedgerReader(context, poller, watcher, new LedgerAnswers(context, timer));
         this.offsetRecovery = new OffsetRecovery(state, context.committees(), poller);

@@ -167,7 +167,8 @@ public final class PaymentIndex implements Closeable {
                 if (feedHashes.add(feedHash)) {
                     feedEntries.add(feedHash | ordinal);
                 }
-            } else if (TransferQuery.isPaidTransfer(event)) {
+            }
+            if (TransferQuery.isPaidTransfer(event)) {
                 long feedHash = computeSenderFeedHash(spend.owner(), event.kind());
                 if (feedHashes.add(feedHash)) {
                     feedEntries.add(feedHash | ordinal);
@@ -216,7 +217,7 @@ public final class PaymentIndex implements Closeable {
         return findNextBlock(computeFeedHash(computePayeeHash(payee), kind), start, end);
     }
 
-    /** Like {@link #findFeedBlock}, for the transfers from {@code owner} to other keys. */
+    /** Like {@link #findFeedBlock}, for the paid spends of {@code owner}. */
     public synchronized @Nullable BlockLocation findTransferBlock(
             PublicKey owner, PaymentEvent.Kind kind, PaymentEvent.Position start, PaymentEvent.Position end)
             throws IOException {

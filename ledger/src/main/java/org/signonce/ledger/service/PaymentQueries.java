@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -17,7 +18,10 @@ import org.signonce.ledger.history.PaymentIndex;
 import org.signonce.ledger.state.StoredPaymentEvent;
 import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.ledger.store.HistorySource;
+import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
+import org.signonce.protocol.api.ledger.FundingPage;
+import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentFeedPage;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
@@ -124,6 +128,27 @@ final class PaymentQueries {
                 (sources, end) -> readFeedPage(sources, feed, end),
                 result -> reply.accept(result.map(page -> new TransferPage(
                         page.events().stream().map(PaymentEvent::spend).toList(), page.next(), page.hasMore()))));
+    }
+
+    /** Adds their nonces to the fundings among {@code movements}. This needs no payment index. */
+    void selectFundings(MovementPage movements, Consumer<CallResult<FundingPage>> reply) {
+        feedLoader.query(
+                () -> new CallResult.Success<>(new FundingPage(
+                        DataNotLoaded.mapEach(movements.entries(), this::findFunding).stream()
+                                .flatMap(Optional::stream)
+                                .toList(),
+                        movements.newestIndex() - movements.entries().size())),
+                reply);
+    }
+
+    /** The records of early releases have no nonce. */
+    private Optional<FundingPage.Funding> findFunding(MovementPage.Entry entry) {
+        AccountMovement movement = entry.movement();
+        return movement.kind() == AccountMovement.Kind.LOCKS_FUNDED
+                ? Optional.ofNullable(partition.getState().findOperationNonce(movement.reference()))
+                        .map(nonce ->
+                                new FundingPage.Funding(movement.reference(), nonce, movement.amount(), entry.height()))
+                : Optional.empty();
     }
 
     private void runQuery(HistoryLoader loader, PageReader reader, Consumer<CallResult<PaymentFeedPage>> reply) {

@@ -164,6 +164,10 @@ public final class QueryService {
         serveAsync(LedgerMethods.FIND_MORE_PAYMENTS, payments::findMorePayments);
         serveAsync(LedgerMethods.READ_PAYMENT_FEED, payments::readFeed);
         serveAsync(LedgerMethods.READ_TRANSFERS, payments::readTransfers);
+        serveAsync(
+                LedgerMethods.READ_FUNDINGS,
+                (query, reply) -> getMovements(
+                        query, CallResult.forwardFailure(reply, page -> payments.selectFundings(page, reply))));
         serve(
                 LedgerMethods.GET_NOTES,
                 query -> new CallResult.Success<>(partition.getState().findNotes(query)));

@@ -121,6 +121,7 @@ public final class AccessTable {
                     restrictToHolder(LedgerMethods.GET_OWNER_LOCKS, OwnerLocksRequest::owner),
                     restrictToHolder(LedgerMethods.WATCH_FUNDS, FundsQuery::owner),
                     restrictToHolder(LedgerMethods.READ_TRANSFERS, TransferQuery::owner),
+                    restrictToHolder(LedgerMethods.READ_FUNDINGS, MovementQuery::account),
                     restrictToHolder(LedgerMethods.GET_OWED_AMOUNT, owner -> owner),
                     new AccessRule<>(
                             LedgerMethods.PROVE_LOCKS,

@@ -28,6 +28,7 @@ import org.signonce.protocol.api.ledger.EarlyReversalPage;
 import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.api.ledger.FundingPage;
 import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -288,6 +289,12 @@ public final class LedgerClient {
     /** Asks one partition; {@link MovementReader} merges the answers of all. */
     public void getMovements(int partition, MovementQuery query, Consumer<CallResult<MovementPage>> callback) {
         caller.call(partition, LedgerMethods.GET_MOVEMENTS, query, callback);
+    }
+
+    /** Fails at once with {@code UNKNOWN_METHOD} if the account's partition is not upgraded. */
+    public void readFundings(MovementQuery query, Consumer<CallResult<FundingPage>> callback) {
+        caller.callIfSupported(
+                routing.getAccountPartition(query.account()), LedgerMethods.READ_FUNDINGS, query, callback);
     }
 
     /** Fails with {@code NOT_FOUND} until the lock is certified or its batch has ended. */

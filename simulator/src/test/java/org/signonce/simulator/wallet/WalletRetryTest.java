@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.Invoice;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.Futures;
@@ -23,6 +24,7 @@ import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
@@ -413,6 +415,45 @@ class WalletRetryTest {
             assertThat(restored.wallet.getBalance().spendable()).isEqualTo(5_500);
             restored.restartAfterPowerLoss();
         }
+    }
+
+    @Test
+    void restoredWalletRecognizesAFundingWhoseLockIsClosed() {
+        Shop.Device lost = shop.createWallet(Shop.MANUAL);
+        shop.ledger.issueFunds(lost.key.getPublicKey(), 1_000);
+        Lock lock = shop.await(lost.wallet.fund(300, "top-up"));
+        lost.awaitBalance(balance -> balance.spendable() == 300, Duration.ofSeconds(10));
+        lost.payAccepted(300);
+        for (int count = 0; count < MovementQuery.MAX_LIMIT; count++) {
+            shop.ledger.issueFunds(lost.key.getPublicKey(), 1);
+        }
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(shop.await(restored.wallet.fund(300, "top-up"))).isEqualTo(lock);
+            assertReuseIsRefused(restored.wallet.fund(1, "top-up"));
+            restored.synchronizeRepeatedly(1, 700 + MovementQuery.MAX_LIMIT);
+            shop.await(restored.wallet.awaitDurable());
+            restored.restartAfterPowerLoss();
+        }
+    }
+
+    @Test
+    void restoredWalletRecognizesAPaidInvoiceAndATransferToItsOwnKey() {
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        PublicKey key = lost.key.getPublicKey();
+        var invoice = new Invoice(
+                shop.credential.merchant(), 100, lost.payAccepted(100).spend().paymentId());
+        Transfer renewal = shop.await(lost.wallet.send(key, 200, "renewal"));
+        shop.runBatches(3);
+        Shop.Device restored = shop.restoreWallet(lost.key, Shop.MANUAL);
+        shop.await(restored.wallet.refresh());
+        shop.await(restored.wallet.awaitDurable());
+        restored.restartAfterPowerLoss();
+
+        assertReuseIsRefused(restored.wallet.pay(invoice));
+        assertThat(shop.await(restored.wallet.send(key, 200, "renewal")).spend())
+                .isEqualTo(renewal.spend());
     }
 
     private void assertReuseIsRefused(CompletableFuture<?> call) {

@@ -185,9 +185,13 @@ public final class LedgerMethods {
     public static final Method<PaymentFeedQuery, PaymentFeedPage> READ_PAYMENT_FEED =
             define(351, "read_payment_feed", Codec.of(PaymentFeedQuery::readFrom), Codec.of(PaymentFeedPage::readFrom));
 
-    /** Lets a wallet that is restored from its key recognize its earlier request IDs. */
+    /** Lets a wallet that is restored from its key recognize its earlier request IDs and paid invoices. */
     public static final Method<TransferQuery, TransferPage> READ_TRANSFERS =
             define(358, "read_transfers", Codec.of(TransferQuery::readFrom), Codec.of(TransferPage::readFrom));
+
+    /** Like {@link #READ_TRANSFERS}, for the request IDs of fundings. The partition of the account answers. */
+    public static final Method<MovementQuery, FundingPage> READ_FUNDINGS =
+            define(359, "read_fundings", Codec.of(MovementQuery::readFrom), Codec.of(FundingPage::readFrom));
 
     public static final Method<NoteQuery, List<String>> GET_NOTES =
             define(352, "get_notes", Codec.of(NoteQuery::readFrom), NoteQuery.ANSWER_CODEC);

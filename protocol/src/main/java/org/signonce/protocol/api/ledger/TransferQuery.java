@@ -1,14 +1,12 @@
 package org.signonce.protocol.api.ledger;
 
 import java.util.List;
-import org.signonce.protocol.Payee;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.PublicKey;
 
-/** Asks one partition for the oldest paid transfers from {@code owner} to other keys, from {@code start} on. */
+/** Asks one partition for the oldest paid spends of {@code owner}, taps included, from {@code start} on. */
 public record TransferQuery(PublicKey owner, PaymentEvent.Position start) implements Encodable {
     /** The kinds of the certificates that pay their payee. */
     public static final List<PaymentEvent.Kind> KINDS = List.of(PaymentEvent.Kind.RECEIVED, PaymentEvent.Kind.CLAIMED);
@@ -18,10 +16,7 @@ public record TransferQuery(PublicKey owner, PaymentEvent.Position start) implem
     }
 
     public static boolean isPaidTransfer(PaymentEvent event) {
-        Spend spend = event.spend();
-        return spend.payee() instanceof Payee.NewLock
-                && !spend.payee().key().equals(spend.owner())
-                && KINDS.contains(event.kind());
+        return KINDS.contains(event.kind());
     }
 
     public boolean matchesEvent(PaymentEvent event) {

@@ -1,0 +1,96 @@
+package org.signonce.client.wallet;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.LockTerms;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.FundingPage;
+import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.api.ledger.MovementQuery;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.Signature;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallResult;
+
+/** Copies the fundings that a key made before its wallet's log existed from the ledger, and answers their repetition. */
+final class FundingRestorer {
+    /** Bounds the read for a key that also receives payments. */
+    private static final int MAX_PAGE_COUNT = 64;
+
+    private final WalletContext context;
+    private final WalletStore store;
+    private CompletableFuture<Boolean> lastRead = CompletableFuture.completedFuture(false);
+
+    FundingRestorer(WalletContext context) {
+        this.context = context;
+        this.store = context.store();
+    }
+
+    /** Completes with false if the ledger is not upgraded, and so lists no fundings yet. */
+    CompletableFuture<Boolean> readFundings() {
+        if (!store.state.lacksEarlierTransfers) {
+            return CompletableFuture.completedFuture(true);
+        }
+        if (lastRead.isCompletedExceptionally() || !lastRead.getNow(true)) {
+            lastRead = readPages(Long.MAX_VALUE, MAX_PAGE_COUNT);
+        }
+        return lastRead;
+    }
+
+    /** Returns the lock of the earlier funding with {@code nonce}, or an empty value if there is none. */
+    Optional<Lock> repeatFunding(String requestKey, long nonce, long amount) {
+        return store.history
+                .findFunding(nonce)
+                .map(funding -> Optional.of(funding)
+                        .filter(_ -> funding.amount() == amount)
+                        .flatMap(this::findLock)
+                        .orElseThrow(() -> RequestTable.createReuseError(requestKey)));
+    }
+
+    private CompletableFuture<Boolean> readPages(long maxIndex, int remainingPageCount) {
+        if (maxIndex == 0 || remainingPageCount == 0) {
+            return CompletableFuture.completedFuture(true);
+        }
+        var query = new MovementQuery(store.state.owner, 0, Long.MAX_VALUE, maxIndex, MovementQuery.MAX_LIMIT);
+        return Futures.<CallResult<FundingPage>>capture(
+                        callback -> context.ledger().readFundings(query, callback))
+                .thenCompose(result -> {
+                    if (result instanceof CallResult.Failure<FundingPage> failure
+                            && failure.code() == ErrorCode.UNKNOWN_METHOD) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    FundingPage page = result.getOrThrow();
+                    page.fundings().forEach(store.history::appendFunding);
+                    return readPages(page.nextMaxIndex(), remainingPageCount - 1);
+                });
+    }
+
+    /** The ledger keeps no terms by operation. They follow from the committee and from the batch, usually the last, that the wallet had seen. */
+    private Optional<Lock> findLock(FundingPage.Funding funding) {
+        NetworkParameters parameters = context.schedule().parameters();
+        Signature signature = new Signature(Hash.ZERO, Hash.ZERO);
+        long minHeight =
+                Math.max(0, funding.height() - parameters.lockLifetimeMillis() / parameters.batchIntervalMillis());
+        for (long height = funding.height(); height >= minHeight; height--) {
+            for (int committeeId : context.committees().listCommitteeIds()) {
+                LockTerms terms = context.schedule()
+                        .createTerms(store.state.owner, committeeId, parameters.getBatchTimeMillis(height));
+                SignedOperation candidate = SignedOperation.attachSignature(
+                        parameters.networkId(),
+                        store.state.owner,
+                        funding.nonce(),
+                        new Operation.FundLocks(List.of(new LockOrder(terms, funding.amount()))),
+                        signature);
+                if (candidate.id().equals(funding.operationId())) {
+                    return Optional.of(
+                            candidate.getFundedLocks(parameters.networkId()).getFirst());
+                }
+            }
+        }
+        return Optional.empty();
+    }
+}

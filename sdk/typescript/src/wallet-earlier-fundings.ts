@@ -1,0 +1,64 @@
+import { encode, type Hex, prefixed } from "./codec.js";
+import { computeOperationId, type Funding, fundingCodec, type OperationBody } from "./ledger.js";
+import type { WalletContext } from "./wallet-context.js";
+import { getMaximum } from "./wallet-state.js";
+
+const FUNDING_PREFIX = "earlier-funding/";
+const NONCE_DIGITS = 16;
+/** Bounds the read for a key that also receives payments. */
+const MAX_PAGE_COUNT = 64;
+const storedFundingCodec = prefixed(1, fundingCodec);
+
+/** A funding with the returned nonce is the record of the request with `requestNonce`. */
+export function deriveOperationNonce(requestNonce: Hex): bigint {
+  return BigInt(`0x${requestNonce.slice(0, NONCE_DIGITS)}`);
+}
+
+/** Copies the fundings that a key made before its wallet's store existed from the ledger, so that a repeated request finds them. */
+export class EarlierFundings {
+  #isComplete = false;
+
+  constructor(readonly context: WalletContext) {}
+
+  /** Returns false if the ledger is not upgraded, and so lists no fundings yet. */
+  async readFundings(): Promise<boolean> {
+    const { ledger, owner, state } = this.context;
+    let maxIndex: bigint | undefined;
+    for (let pageCount = 1; !this.#isComplete; pageCount++) {
+      const page = await ledger.readFundings(owner, maxIndex);
+      if (page === null) return false;
+      await state.write(
+        page.fundings.map((funding) => ({
+          key: FUNDING_PREFIX + funding.nonce,
+          value: encode(storedFundingCodec, funding),
+        })),
+      );
+      maxIndex = page.nextMaxIndex;
+      this.#isComplete ||= maxIndex === 0n || pageCount === MAX_PAGE_COUNT;
+    }
+    return true;
+  }
+
+  findFunding(requestNonce: Hex): Promise<Funding | undefined> {
+    return this.context.state.store.read(FUNDING_PREFIX + deriveOperationNonce(requestNonce), storedFundingCodec);
+  }
+
+  /** The ledger keeps no terms by operation. They follow from the committee and from the batch, usually the last, that the wallet had seen. */
+  findBody({ operationId, nonce, amount, height: maxHeight }: Funding): OperationBody | undefined {
+    const { knownCommittees, network, owner } = this.context;
+    const { batchIntervalMillis, genesisTimeMillis, lockLifetimeMillis, networkId } = network;
+    for (
+      let height = maxHeight;
+      height >= getMaximum(0n, maxHeight - lockLifetimeMillis / batchIntervalMillis);
+      height--
+    ) {
+      const fallbackTimeMillis = genesisTimeMillis + height * batchIntervalMillis + lockLifetimeMillis;
+      for (const { id: committeeId } of knownCommittees) {
+        const locks = [{ terms: { owner, committeeId, fallbackTimeMillis }, amount }];
+        const body: OperationBody = { signer: owner, nonce, operation: { kind: "fund", locks } };
+        if (computeOperationId(networkId, body) === operationId) return body;
+      }
+    }
+    return undefined;
+  }
+}
