@@ -11,6 +11,9 @@ fallback time, and the same synchronization queues its reclaim.
 
 The first attempt excluded such locks from every move. Another tester (a model) showed that more than eight could then not pay one amount.
 
+A tester (a model) also found that a Java wallet renewed such locks after a restore from its key. It now takes a reclaim that it finds queued for the user's, as TypeScript does. If maintenance had queued it, that money
+returns to the account too.
+
 **Cost.** Merged coins can return earlier than their own lock would have. If the wallet goes off between a move and its reclaim, it queues the reclaim when it is next online.
 
-**Tests.** `WalletLifeCycleTest.maintenanceDoesNotUndoAReclaim` and `paysItsBalanceFromMoreReclaimedLocksThanOneSpendTakes`, `wallet-lifecycle.test.ts`.
+**Tests.** `WalletLifeCycleTest.maintenanceDoesNotUndoAReclaim`, `restoredWalletDoesNotUndoAReclaim` and `paysItsBalanceFromMoreReclaimedLocksThanOneSpendTakes`, `wallet-lifecycle.test.ts`.

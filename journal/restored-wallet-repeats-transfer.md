@@ -28,9 +28,11 @@ A terminal takes one payment for each invoice, and gateways refuse a second spen
 
 A funding's nonce is derived from its request ID, and `read_fundings` lists the nonces. The wallet finds the terms of the lock by hashing candidates, because the ledger does not keep them by operation.
 
+A tester (a model) found that the Java history, which holds 200,000 entries, evicted the newest transfers if their partition was read before one with many old ones. Pages are now applied in the order of their batches.
+
 **Cost.** Two new methods, and one index entry for each payer and block, which makes about three for a tap instead of two. A restore reads all taps of its key. Such a wallet's first transfer needs the ledger and its index, and its first refresh waits up to 2 s for them.
 Coins of the lost device that cannot be released, or a committee without a quorum, stop its transfers, at worst until the fallback time. `pay` and `sweep` still work.
 A ledger of an earlier release lists nothing, so the wallet asks again; a tester (a model) found that the first version took that for an empty list. TypeScript signs once more for each transfer.
 The same tester found that `wallet create` took its new key for an existing one, and so could not send while the archive was absent.
 
-**Tests.** The `restoredWallet` tests of `WalletRetryTest`, `wallet-retry.test.ts`.
+**Tests.** The `restoredWallet` tests of `WalletRetryTest`, `TransferPageMergerTest`, `wallet-retry.test.ts`.

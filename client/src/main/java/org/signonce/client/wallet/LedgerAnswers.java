@@ -102,6 +102,8 @@ final class LedgerAnswers {
         HeldLock held = state.addLock(status.lock(), false);
         if (state.locks.size() > knownCount) {
             store.recordLock(HistoryEntry.Kind.TRANSFER_RECEIVED, held.lock);
+            // The ledger does not tell whether the user or the maintenance of a lost device has queued the reclaim.
+            held.isWithdrawn = status.state() == LockStatus.State.RECLAIM_QUEUED;
         }
         switch (status.state()) {
             case OPEN, RECLAIM_QUEUED -> held.update(status);

@@ -2,9 +2,10 @@ package org.signonce.client.wallet;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.TransferPage;
@@ -67,15 +68,13 @@ final class TransferRestorer {
 
     private CompletableFuture<Boolean> readPartitions() {
         boolean isLastRead = !hasUntrackedCoins();
-        return Futures.collect(Stream.concat(
-                                Stream.of(fundings.readFundings()),
-                                context.committees().listCommitteeIds().stream()
-                                        .map(committeeId -> context.ledger()
-                                                .getRouting()
-                                                .getLockPartition(committeeId, state.owner))
-                                        .distinct()
-                                        .map(this::readPages))
-                        .toList())
+        List<Integer> partitions = context.committees().listCommitteeIds().stream()
+                .map(committeeId -> context.ledger().getRouting().getLockPartition(committeeId, state.owner))
+                .distinct()
+                .toList();
+        return Futures.collect(List.of(
+                        fundings.readFundings(),
+                        new TransferPageMerger(this::readPage, this::applyPage).mergePartitions(partitions)))
                 .thenCompose(
                         results -> context.store().history.commitRecords().thenApply(_ -> !results.contains(false)))
                 .thenApply(isListed -> {
@@ -96,23 +95,22 @@ final class TransferRestorer {
         }
     }
 
-    /** Returns false if the partition is not upgraded, and so lists no transfers yet. */
-    private CompletableFuture<Boolean> readPages(int partition) {
+    /** Returns an empty value if the partition is not upgraded, and so lists no transfers yet. */
+    private CompletableFuture<Optional<TransferPage>> readPage(int partition) {
         var query = new TransferQuery(
                 state.owner,
                 nextPositionByPartition.getOrDefault(partition, PaymentEvent.Position.createStartOfBatch(1)));
         return Futures.<CallResult<TransferPage>>capture(
                         callback -> context.ledger().readTransfers(partition, query, callback))
-                .thenCompose(result -> {
-                    if (result instanceof CallResult.Failure<TransferPage> failure
-                            && failure.code() == ErrorCode.UNKNOWN_METHOD) {
-                        return CompletableFuture.completedFuture(false);
-                    }
-                    TransferPage page = result.getOrThrow();
-                    page.spends().forEach(this::restoreSpend);
-                    context.store().saveCheckpoint();
-                    nextPositionByPartition.put(partition, page.next());
-                    return page.hasMore() ? readPages(partition) : CompletableFuture.completedFuture(true);
-                });
+                .thenApply(result -> result instanceof CallResult.Failure<TransferPage> failure
+                                && failure.code() == ErrorCode.UNKNOWN_METHOD
+                        ? Optional.empty()
+                        : Optional.of(result.getOrThrow()));
+    }
+
+    private void applyPage(int partition, TransferPage page) {
+        page.spends().forEach(this::restoreSpend);
+        context.store().saveCheckpoint();
+        nextPositionByPartition.put(partition, page.next());
     }
 }

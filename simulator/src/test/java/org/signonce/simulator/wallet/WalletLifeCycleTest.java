@@ -57,6 +57,18 @@ class WalletLifeCycleTest {
     }
 
     @Test
+    void restoredWalletDoesNotUndoAReclaim() {
+        Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, SHORT_LIFETIME_MILLIS));
+        Shop.Device lost = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.await(lost.wallet.reclaim());
+        shop.restoreWallet(lost.key, WalletConfig.DEFAULT);
+
+        shop.simulation.runFor(Duration.ofMillis(SHORT_LIFETIME_MILLIS + 15_000));
+
+        assertThat(shop.ledger.getAccount(lost.key.getPublicKey()).balance()).isEqualTo(1_000);
+    }
+
+    @Test
     void queuedReclaimLeavesTheLockSpendableAndRunsWhileTheWalletIsOff() {
         Shop shop = new Shop(1, NetworkScenario.createScripted(1, Behavior.HONEST, SHORT_LIFETIME_MILLIS));
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);

@@ -1,0 +1,48 @@
+package org.signonce.client.wallet;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import org.signonce.protocol.api.ledger.TransferPage;
+
+/**
+ * Applies the pages of several partitions in the order of their last batch, because a full history evicts what was added first.
+ *
+ * @param reader returns a partition's page after the one that was applied last, or an empty value if it lists no transfers
+ */
+record TransferPageMerger(
+        IntFunction<CompletableFuture<Optional<TransferPage>>> reader, BiConsumer<Integer, TransferPage> consumer) {
+    /** Completes with whether every partition lists transfers. */
+    CompletableFuture<Boolean> mergePartitions(List<Integer> partitions) {
+        return readPages(partitions, new TreeMap<>(), true);
+    }
+
+    private CompletableFuture<Boolean> readPages(
+            List<Integer> partitions, Map<Integer, TransferPage> pagesByPartition, boolean wasListed) {
+        return Futures.collect(partitions.stream()
+                        .map(partition -> reader.apply(partition)
+                                .thenAccept(result -> result.ifPresent(page -> pagesByPartition.put(partition, page))))
+                        .toList())
+                .thenCompose(_ -> {
+                    boolean isListed = wasListed && pagesByPartition.keySet().containsAll(partitions);
+                    while (!pagesByPartition.isEmpty()) {
+                        Map.Entry<Integer, TransferPage> oldest = Map.Entry.copyOf(Collections.min(
+                                pagesByPartition.entrySet(),
+                                Comparator.comparingLong(
+                                        entry -> entry.getValue().next().height())));
+                        pagesByPartition.remove(oldest.getKey());
+                        consumer.accept(oldest.getKey(), oldest.getValue());
+                        if (oldest.getValue().hasMore()) {
+                            return readPages(List.of(oldest.getKey()), pagesByPartition, isListed);
+                        }
+                    }
+                    return CompletableFuture.completedFuture(isListed);
+                });
+    }
+}
