@@ -253,7 +253,7 @@ async function checkLostStoreIsRefused() {
   const page = await openPage(await createPhone(), tillUrl);
   await page.waitForSelector("main");
   const isPersistent = await page.evaluate(() => navigator.storage.persisted());
-  assert.throws(() => assert.ok(isPersistent), assert.AssertionError, "known issue: a browser may evict a wallet's key and a terminal's outcomes");
+  assert.throws(() => assert.ok(isPersistent), assert.AssertionError, "known issue: a browser may evict a wallet's key and a terminal's undecided taps and older outcomes");
   await page.goto(new URL("config.json", tillUrl).href);
   await page.evaluate(async () => {
     for (const { name } of await indexedDB.databases()) {
@@ -287,9 +287,39 @@ async function checkEvictedTillReversesFailedTap() {
   await Promise.all([page.context().close(), shopper.context().close()]);
 }
 
+/** @param {Page} page */
+async function evictAndReload(page) {
+  const url = page.url();
+  await page.goto(new URL("config.json", url).href);
+  const session = await page.context().newCDPSession(page);
+  await session.send("Storage.clearDataForOrigin", { origin: new URL(url).origin, storageTypes: "indexeddb,cache_storage" });
+  await page.goto(url);
+}
+
+async function checkEvictedPagesKeepTheLastSaleAndReportTheLostKey() {
+  const { page: shopper } = await createFundedWallet();
+  const page = await openPage(await createPhone(), tillUrl);
+  await submitForm(page, "#charge", { amount: "3" });
+  await submitForm(shopper, "#enter-invoice", { invoice: String(await page.getAttribute("#invoice-link:visible", "href")) });
+  await submitForm(shopper, "#pay");
+  await submitForm(page, "#enter-payment", { payment: await shopper.locator("#payment-code:visible").inputValue() });
+  await expectText(page, "#status", /^Paid 3\.00$/);
+
+  await Promise.all([page, shopper].map(evictAndReload));
+
+  await expectText(page, "#last-amount", /^3\.00, paid/);
+  await expectText(page, "#status", /deleted this till’s data/);
+  await expectText(shopper, "#status", /deleted your wallet/);
+  page.once("dialog", (dialog) => dialog.accept());
+  await submitForm(page, "#refund");
+  await expectText(page, "#status", /^Refunded 3\.00$/);
+  await Promise.all([page.context().close(), shopper.context().close()]);
+}
+
 try {
   await checkLostStoreIsRefused();
   await checkEvictedTillReversesFailedTap();
+  await checkEvictedPagesKeepTheLastSaleAndReportTheLostKey();
   await checkPaymentAndRefund();
   await Promise.all([checkKeyIsNotExtractable(), checkSecondTabIsRefused()]);
   await checkOfflinePaymentAfterReload();

@@ -21,6 +21,15 @@ export async function loadConfig(): Promise<{ network: Network; config: PageConf
   return { network, config: await response.json() };
 }
 
+/** A browser spares `localStorage` when it evicts databases. If that storage is full, nothing is kept. */
+export function saveEvictionBackup(key: string, text: string): void {
+  try {
+    localStorage.setItem(key, text);
+  } catch (error) {
+    if ((error as Error).name !== "QuotaExceededError") throw error;
+  }
+}
+
 export function getElement<T extends HTMLElement>(selector: string): T {
   const element = document.querySelector<T>(selector);
   if (element === null) throw new TypeError(`the page has no element ${selector}`);

@@ -17,6 +17,7 @@ import {
   handleForm,
   loadConfig,
   parseAmount,
+  saveEvictionBackup,
   sendTapMessage,
   setText,
   setVisible,
@@ -193,7 +194,19 @@ class TillPage {
   async #saveRecentTaps(change: RecentTaps): Promise<void> {
     const { store, done } = this.database.transaction(RECENT_TAPS_NAME, "readwrite", { durability: "strict" });
     await Promise.all([store.put(Object.assign(this.#recentTaps, change), RECENT_TAPS_NAME), done]);
+    saveEvictionBackup(this.database.name, JSON.stringify(this.#recentTaps));
   }
+}
+
+/** After an eviction the copy may name an earlier request, so it yields only a sale, which the page shows with its time. */
+async function restoreLastSale(terminal: Terminal, database: IDBPDatabase): Promise<RecentTaps> {
+  const { lastRequest, lastSale }: RecentTaps = JSON.parse(localStorage.getItem(database.name) ?? "{}");
+  if (lastRequest === undefined) return {};
+  showStatus("The browser has deleted this till’s data. Check your last payments in the back office.", "failure");
+  const tap = await terminal
+    .getTap({ terminalId: terminal.terminalId, nonce: lastRequest.nonce })
+    .catch(() => undefined);
+  return { lastSale: tap?.state === "accepted" && lastRequest.nonce !== lastSale?.nonce ? lastRequest : lastSale };
 }
 
 async function openTill(apiKey: string): Promise<void> {
@@ -210,7 +223,8 @@ async function openTill(apiKey: string): Promise<void> {
   const database = await openDB(`signonce-page/${storeName}`, 1, {
     upgrade: (created) => created.createObjectStore(RECENT_TAPS_NAME),
   });
-  const recentTaps: RecentTaps = (await database.get(RECENT_TAPS_NAME, RECENT_TAPS_NAME)) ?? {};
+  const recentTaps: RecentTaps =
+    (await database.get(RECENT_TAPS_NAME, RECENT_TAPS_NAME)) ?? (await restoreLastSale(terminal, database));
   await new TillPage(terminal, isMerchantKey, database, recentTaps).start();
 }
 

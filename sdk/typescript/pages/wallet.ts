@@ -19,6 +19,7 @@ import {
   handleForm,
   loadConfig,
   parseAmount,
+  saveEvictionBackup,
   sendTapMessage,
   setText,
   setVisible,
@@ -176,7 +177,9 @@ async function openPage(): Promise<void> {
   const { network, config } = await loadConfig();
   const name = `wallet/${network.networkId}`;
   const options = { gatewayUrls: config.gateway_urls, releaseDelayMillis: RELEASE_DELAY_MILLIS };
+  const markerKey = `signonce-page/${name}`;
   const startPage = async (wallet: Wallet) => {
+    saveEvictionBackup(markerKey, wallet.publicKey);
     // A lost wallet shows no code to a till, so it keeps the default release delay.
     const recoveries = new Recoveries(wallet, { gatewayUrls: config.gateway_urls });
     const page = new WalletPage(wallet, await PendingTransfers.open(wallet), recoveries, config.top_up_url);
@@ -203,6 +206,11 @@ async function openPage(): Promise<void> {
     const { code } = error as { code?: string };
     if (code === "EBUSY" && invoiceCode !== undefined) sendTapMessage({ kind: "invoice", code: invoiceCode });
     if (code !== "ENOENT") throw error;
+    if (localStorage.getItem(markerKey) !== null)
+      showStatus(
+        "The browser has deleted your wallet. Create a new one, and recover the money with your recovery code.",
+        "failure",
+      );
     setVisible("#setup", true);
   }
 }

@@ -36,5 +36,7 @@ export interface Platform {
   createWallet(location: string, seed: Hex | undefined, openStore: StoreOpener): Promise<Hex>;
   /** Absent where stores are never evicted. */
   openEvictionBackup?(name: string): EvictionBackup;
+  /** Keeps the values with the highest keys that fit. */
+  openOutcomeBackup?(name: string): Omit<EvictionBackup, "delete">;
   loadSigner(location: string): Promise<Signer>;
 }

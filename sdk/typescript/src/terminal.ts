@@ -1,6 +1,6 @@
 import { platform } from "#platform";
 import { AcceptanceRecorder } from "./acceptance-recorder.js";
-import { bool, decode, encode, enumeration, fixedHex, type Hex, prefixed, struct } from "./codec.js";
+import { bool, decode, encode, enumeration, fixedHex, type Hex, prefixed, string, struct } from "./codec.js";
 import {
   type Credential,
   GatewayClient,
@@ -27,6 +27,7 @@ import type { RefusalCode } from "./refusals.js";
 import { computeBackoffMillis, Deadline, retryUntil, sleepInBackground } from "./retry.js";
 import { ReversalQueue } from "./reversals.js";
 import { type Change, Store } from "./store.js";
+import { CorruptStoreError } from "./store-errors.js";
 import {
   formatNoncePrefix,
   MAX_SEED_AGE_MILLIS,
@@ -43,6 +44,8 @@ const OUTCOME_PREFIX = "outcome/";
 const SEEDS_PREFIX = "seeds/";
 /** Marks an accepted tap until a successor or a note shows its acceptance on the ledger. */
 const UNRECORDED_PREFIX = "unrecorded/";
+/** In a store that replaces an evicted one, the nonce below which a tap may be missing. */
+const EVICTION_KEY = "eviction";
 const MAX_INTENT_COUNT = 100_000;
 const OUTCOME_RETENTION_MILLIS = 30 * 24 * 3_600_000 + MAX_SEED_AGE_MILLIS;
 const PRUNE_INTERVAL_MILLIS = 3_600_000;
@@ -74,6 +77,7 @@ const tapRecordCodec = struct<TapRecord>({
 });
 
 const markCodec = prefixed(1, bool);
+const evictionCodec = prefixed(1, string);
 const seedsCodec = struct<Seeds>({ groupSeed: fixedHex(16), tapSeed: fixedHex(16) });
 
 function replaceIntent({ signedSpend: { spend } }: Payment, state: TapRecord["state"]): Change[] {
@@ -83,6 +87,19 @@ function replaceIntent({ signedSpend: { spend } }: Payment, state: TapRecord["st
     { key: SEEDS_PREFIX + nonce },
     { key: OUTCOME_PREFIX + nonce, value: encode(tapRecordCodec, { state, spend }) },
   ];
+}
+
+/** Copies the backup's outcomes into a store that has none, and so replaces an evicted one. Returns the time for its clock. */
+async function restoreOutcomes(store: Store, values: Uint8Array[]): Promise<number> {
+  const oldestNonce = await store.findFirstKey(OUTCOME_PREFIX);
+  if (oldestNonce === undefined && values.length > 0) {
+    const nonces = values.map((value) => decode(tapRecordCodec, value).spend.paymentId.nonce);
+    await store.write(...values.map((value, index) => ({ key: OUTCOME_PREFIX + nonces[index], value })), {
+      key: EVICTION_KEY,
+      value: encode(evictionCodec, formatNoncePrefix(Math.max(...nonces.map(parseNonceTime)) + 1)),
+    });
+  }
+  return parseNonceTime((await store.read(EVICTION_KEY, evictionCodec)) ?? oldestNonce ?? "0");
 }
 
 function findMismatch(invoice: Invoice, { payee, inputs, paymentId }: Spend): RefusalCode | undefined {
@@ -101,6 +118,8 @@ export class Terminal {
   readonly #store: Store;
   /** Holds only failed taps, so an outdated entry cannot reverse an accepted one. */
   readonly #backup: EvictionBackup | undefined;
+  /** An outcome is final, so no entry can be outdated. */
+  readonly #outcomeBackup: Pick<EvictionBackup, "set"> | undefined;
   readonly #clock: UptimeClock;
   readonly #gateways: GatewayClient;
   readonly #credential: Credential;
@@ -119,12 +138,14 @@ export class Terminal {
     credential: Credential,
     store: Store,
     backup: EvictionBackup | undefined,
+    outcomeBackup: Pick<EvictionBackup, "set"> | undefined,
     clock: UptimeClock,
     gateways: GatewayClient,
   ) {
     this.#credential = credential;
     this.#store = store;
     this.#backup = backup;
+    this.#outcomeBackup = outcomeBackup;
     this.#clock = clock;
     this.#gateways = gateways;
     this.#successors = new SuccessorNonces(gateways.network.networkId, clock);
@@ -134,7 +155,12 @@ export class Terminal {
     });
     this.#reversals = new ReversalQueue(gateways, credential, async (payments) => {
       await store.write(...payments.flatMap((payment) => replaceIntent(payment, "reversed")));
-      for (const { signedSpend } of payments) backup?.delete(signedSpend.spend.paymentId.nonce);
+      for (const {
+        signedSpend: { spend },
+      } of payments) {
+        this.#backUpOutcome({ state: "reversed", spend });
+        backup?.delete(spend.paymentId.nonce);
+      }
     });
   }
 
@@ -156,10 +182,10 @@ export class Terminal {
     const gateways = new GatewayClient(network, createTransport(network, options), { ...options, acquirer });
     const identity = `format 1, terminal ${terminalId} of merchant ${credential.merchant} on network ${network.networkId}`;
     const store = await Store.open(location, identity, true);
-    const oldestNonce = (await store.findFirstKey(OUTCOME_PREFIX)) ?? "0";
-    const clock = await UptimeClock.load(store, parseNonceTime(oldestNonce));
+    const outcomeBackup = platform.openOutcomeBackup?.(`${location}/${identity}`);
+    const clock = await UptimeClock.load(store, await restoreOutcomes(store, outcomeBackup?.readAll() ?? []));
     const backup = platform.openEvictionBackup?.(`${location}/${identity}`);
-    const terminal = new Terminal(terminalId, credential, store, backup, clock, gateways);
+    const terminal = new Terminal(terminalId, credential, store, backup, outcomeBackup, clock, gateways);
     await store.write(
       ...(backup?.readAll() ?? []).map((value) => ({
         key: INTENT_PREFIX + decode(paymentCodec, value).signedSpend.spend.paymentId.nonce,
@@ -230,7 +256,13 @@ export class Terminal {
     if (terminalId !== this.terminalId) return undefined;
     const intent = await this.#store.read(INTENT_PREFIX + nonce, paymentCodec);
     if (intent !== undefined) return { state: "pending", spend: intent.signedSpend.spend };
-    return this.#store.read(OUTCOME_PREFIX + nonce, tapRecordCodec);
+    const record = await this.#store.read(OUTCOME_PREFIX + nonce, tapRecordCodec);
+    if (record === undefined && nonce < ((await this.#store.read(EVICTION_KEY, evictionCodec)) ?? "")) {
+      throw new CorruptStoreError(
+        `the browser has evicted any outcome of nonce=${nonce}; ask the ledger with findPayment`,
+      );
+    }
+    return record;
   }
 
   /** Returns the spend of a tap, or `undefined` while the ledger lacks it. Another terminal's needs the merchant's own key. */
@@ -322,6 +354,11 @@ export class Terminal {
     );
     this.#successors.recordAcceptance(nonce, seeds);
     this.#acceptances.addAcceptance(nonce);
+    this.#backUpOutcome({ state: "accepted", spend: payment.signedSpend.spend });
+  }
+
+  #backUpOutcome(record: TapRecord): void {
+    this.#outcomeBackup?.set(record.spend.paymentId.nonce, encode(tapRecordCodec, record));
   }
 
   async #resolveUndecidedIntents(): Promise<void> {

@@ -41,6 +41,7 @@ export class WalletContext {
   readonly ledger: Ledger;
   readonly gateways: GatewayClient;
   readonly arrivals: ArrivalReader;
+  readonly usesWalletApi: boolean;
   readonly queues = new TaskQueues();
   /** The committees of the registry that was read last. */
   knownCommittees: readonly Committee[];
@@ -57,6 +58,7 @@ export class WalletContext {
     const transport = createTransport(network, options);
     const listLocks = (lockIds: readonly Hex[]) => lockIds.flatMap((id) => state.locks.entries.get(id)?.lock ?? []);
     this.owner = signer.publicKey;
+    this.usesWalletApi = options.gatewayUrls !== undefined;
     this.ledger = new Ledger(network, { ...options, transport, readerKey: signer });
     this.gateways = new GatewayClient(network, transport, options);
     this.arrivals = new ArrivalReader(network, this.ledger, state, this.owner);
@@ -78,6 +80,10 @@ export class WalletContext {
   /** The three intervals cover the gateway's upper bound on ledger time. */
   computeMinFallbackTime(timeMillis = this.state.clock.timeMillis): bigint {
     return timeMillis + this.network.acceptMarginMillis + 3n * this.network.batchIntervalMillis;
+  }
+
+  get retiredCommitteeIds(): readonly number[] {
+    return this.state.registries.entries.get(REGISTRY_KEY)?.retiredIds ?? [];
   }
 
   getBalance(): Balance {

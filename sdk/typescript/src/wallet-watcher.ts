@@ -8,6 +8,9 @@ const MAX_DELAY_MILLIS = 60_000;
 /** While money is in transit, the delay between rounds is this share of the time since the last event. */
 const DELAY_RATIO = 1 / 8;
 const LONG_POLL_MILLIS = 25_000;
+/** A browser opens only six HTTP/1.1 connections to a host, and every other call waits for one of them. */
+const MAX_HTTP_LONG_POLLS = 3;
+const SHORT_POLL_INTERVAL_MILLIS = 1_000;
 const MAX_RECONNECT_DELAY_MILLIS = 2_000;
 
 export type WatchOptions = {
@@ -85,13 +88,27 @@ export class WalletWatcher {
     return Math.max(MIN_DELAY_MILLIS, isIdle ? idleMillis : Math.min(idleMillis, busyMillis));
   }
 
+  /** Through the wallet API, only the newest open committees have one. */
+  #hasLongPoll(committeeId: number): boolean {
+    const { knownCommittees, retiredCommitteeIds, usesWalletApi } = this.context;
+    const ids = knownCommittees.map(({ id }) => id);
+    const getRank = (id: number) => Number(retiredCommitteeIds.includes(id));
+    return (
+      !usesWalletApi || ids.sort((a, b) => getRank(a) - getRank(b) || b - a).indexOf(committeeId) < MAX_HTTP_LONG_POLLS
+    );
+  }
+
   async #watchCommittee(committeeId: number): Promise<void> {
     if (this.#watchedCommitteeIds.has(committeeId)) return;
     this.#watchedCommitteeIds.add(committeeId);
     for (let failureCount = 0; !this.#isStopped;) {
-      const answer = await this.context.arrivals.watchFunds(committeeId, LONG_POLL_MILLIS).catch(() => undefined);
+      const hasLongPoll = this.#hasLongPoll(committeeId);
+      const answer = await this.context.arrivals
+        .watchFunds(committeeId, hasLongPoll ? LONG_POLL_MILLIS : 0)
+        .catch(() => undefined);
       if (answer?.hasArrival) this.wake();
       failureCount = answer === undefined ? failureCount + 1 : 0;
+      if (!hasLongPoll) await sleepInBackground(SHORT_POLL_INTERVAL_MILLIS);
       if (this.context.arrivals.isAtLockLimit) await sleepInBackground(MIN_DELAY_MILLIS);
       await sleepInBackground(computeBackoffMillis(failureCount, undefined, MAX_RECONNECT_DELAY_MILLIS));
     }

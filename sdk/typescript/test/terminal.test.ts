@@ -3,6 +3,7 @@ import { cpSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { platform } from "#platform";
 import { encode } from "../src/codec.js";
 import { KEPT_GATEWAYS } from "../src/gateway-router.js";
 import { Network } from "../src/network.js";
@@ -517,4 +518,24 @@ test("a reversal reaches a distant gateway if all near ones lack the reversal ke
   await terminal.awaitReversals();
 
   assert.equal(countGateways(), KEPT_GATEWAYS + 1);
+});
+
+test("an evicted terminal restores its recent outcomes, and does not call an older tap unsent", async (context) => {
+  const values = new Map<string, Uint8Array>();
+  platform.openOutcomeBackup = () => ({
+    readAll: () => [...values.values()],
+    set: (key, value) => values.set(key, value),
+  });
+  context.after(() => delete platform.openOutcomeBackup);
+  const original = await openTerminal(context, { [SUBMIT]: () => [ACCEPTED] });
+  const recent = original.invoice;
+  await original.terminal.submit(recent, original.payment, LONG_TIMEOUT);
+
+  const evicted = await openTerminal(context, {});
+  await evicted.terminal.close();
+  const { terminal } = await openTerminal(context, {}, evicted.directory);
+
+  assert.equal((await terminal.getTap(recent.paymentId))?.state, "accepted");
+  await assert.rejects(terminal.getTap({ terminalId: 7n, nonce: "00".repeat(16) }), CorruptStoreError);
+  assert.equal(await terminal.getTap(terminal.beginTap(1n).paymentId), undefined);
 });

@@ -1,9 +1,6 @@
 import { formatHex, parseHex } from "../codec.js";
 import type { EvictionBackup } from "../platform.js";
 
-/** Leaves most of the origin's 5 MiB to the application. */
-const MAX_TOTAL_LENGTH = 1 << 20;
-
 /**
  * Keeps values in `localStorage`, which Chromium spares when it evicts an origin's databases for lack of disk space. A worker has
  * no such storage, and a page's may be full; a value is then not kept.
@@ -13,8 +10,13 @@ export class LocalBackup implements EvictionBackup {
   readonly #prefix: string;
   #totalLength = 0;
 
-  constructor(name: string) {
-    this.#prefix = `signonce/backup/${name}/`;
+  /** A full backup drops its lowest keys if `replacesOldest`, and otherwise the new value. */
+  constructor(
+    name: string,
+    readonly maxTotalLength: number,
+    readonly replacesOldest: boolean,
+  ) {
+    this.#prefix = `signonce/${name}/`;
   }
 
   readAll(): Uint8Array[] {
@@ -28,7 +30,13 @@ export class LocalBackup implements EvictionBackup {
   set(key: string, value: Uint8Array): void {
     const text = formatHex(value);
     this.delete(key);
-    if (this.#totalLength + text.length > MAX_TOTAL_LENGTH) return;
+    if (this.replacesOldest && this.#totalLength + text.length > this.maxTotalLength) {
+      const itemKeys = Object.keys(this.#storage ?? {}).filter((itemKey) => itemKey.startsWith(this.#prefix));
+      // Deleting a quarter at once keeps this scan rare.
+      for (const itemKey of itemKeys.sort().slice(0, Math.ceil(itemKeys.length / 4)))
+        this.delete(itemKey.slice(this.#prefix.length));
+    }
+    if (this.#totalLength + text.length > this.maxTotalLength) return;
     try {
       this.#storage?.setItem(this.#prefix + key, text);
       this.#totalLength += text.length;

@@ -7,6 +7,9 @@ import { acquireLock, connectDatabase, IndexedDatabase } from "./indexed-databas
 import { LocalBackup } from "./local-backup.js";
 
 const OWNER_KEY_NAME = "owner";
+/** These leave most of the origin's 5 MiB of `localStorage` to the application. */
+const MAX_REVERSAL_BACKUP_LENGTH = 1 << 20;
+const MAX_OUTCOME_BACKUP_LENGTH = 1 << 18;
 
 type StoredKey = Pick<WebCryptoSigner, "publicKey" | "privateKey">;
 
@@ -29,7 +32,8 @@ export const platform: Platform = {
 
   openDatabase: (...parameters) => IndexedDatabase.open(...parameters),
 
-  openEvictionBackup: (name) => new LocalBackup(name),
+  openEvictionBackup: (name) => new LocalBackup(`backup/${name}`, MAX_REVERSAL_BACKUP_LENGTH, false),
+  openOutcomeBackup: (name) => new LocalBackup(`outcomes/${name}`, MAX_OUTCOME_BACKUP_LENGTH, true),
 
   /** The key is stored last, so a store without one that holds only its identity and commit count is the rest of a failed call. */
   async createWallet(name, givenSeed, openStore) {
