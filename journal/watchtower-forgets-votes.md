@@ -11,7 +11,25 @@ No report waits for the log, and the node drops records rather than stop for it:
 
 **Cost.** About 200 bytes of writes for each spend, at most ten fsyncs a second for each source, and a start that reads the logs. A watchtower's disk now holds recent payments.
 
-**Still open.** The index is bounded, so at the peak rate a vote leaves after about 17 s. Keeping each for a lock's 30 days would take 3 TB a day at 120,000 spends a second (calculated).
-Two certificates are compared by the ledger at any age, so only an equivocation that paid nobody twice is missed. Evidence beyond 20,000 for one operator is dropped on purpose: it is convicted by the first.
+**Test.** `WatchtowerNodeTest.restartForgetsNoVoteOrStatement`.
 
-**Tests.** `WatchtowerNodeTest.restartForgetsNoVoteOrStatement`; `busySourceForgetsNoUnsettledVote` is expected to fail.
+## Votes that newer reports displaced
+
+At the peak rate a vote left the index after about 17 s. Keeping each for a lock's 30 days would take 3 TB a day at 120,000 spends a second (calculated).
+
+**A spend without a certificate** then yielded no evidence, because the ledger never sees its votes. The index now marks such spends until their own source reports a quorum. When their bundle is displaced, one worker verifies
+and re-encodes their votes, and indexes them in an eighth of the acquirer's share, with a log of its own. Asking the ledger which spends have settled was rejected: it is a query for each spend, and fails in an outage.
+Tests: `busySourceForgetsNoUnsettledVote`, `surplusVotesAndRestartsDisplaceNoUncertifiedVote`.
+
+**A settled spend** needed its ledger primary. After 1 s without an answer, the watchtower now also asks the mirror. That has no state, so it streams its snapshot for the locks' cursors, follows them into the history, and
+scans the log after the snapshot. It does so only while the primary is silent, for 64 spends at a time. Tests: `mirrorIsAskedWhileThePrimaryIsDownOrSilent`, `MirrorConflictTest`.
+
+**Cost.** An acquirer's other votes have an eighth less memory.
+
+**Still open.**
+
+- The second share is bounded too, at about 100,000 uncertified spends (calculated), and an owner can cause that many.
+- A surplus vote, which is in no certificate of its settled spend, leaves as before. There are as many of those as spends.
+- The mirror's scan grows with the snapshot. It was measured only on a small ledger, and will miss the 5 s with many millions of locks or a long queue of conflicts.
+
+Evidence beyond 20,000 for one operator is dropped on purpose: it is convicted by the first.

@@ -21,6 +21,7 @@ import org.signonce.ledger.service.BatchCoordinator;
 import org.signonce.ledger.service.BatchParticipant;
 import org.signonce.ledger.service.ConflictService;
 import org.signonce.ledger.service.LockAdvancer;
+import org.signonce.ledger.service.MirrorConflictService;
 import org.signonce.ledger.service.Partition;
 import org.signonce.ledger.service.PartitionFacts;
 import org.signonce.ledger.service.QueryService;
@@ -130,8 +131,9 @@ public final class LedgerNode implements Node {
         if (isPrimary) {
             startPrimary(store, replica, diskSpace);
         } else {
-            follower = new SnapshotFollower(
-                    environment, store, replica, new LogMirror(environment, store, diskSpace, replica::markIncomplete));
+            var mirror = new LogMirror(environment, store, diskSpace, replica::markIncomplete);
+            new MirrorConflictService(environment, routing.directory(), store, mirror).register();
+            follower = new SnapshotFollower(environment, store, replica, mirror);
             follower.start();
         }
     }

@@ -20,7 +20,7 @@ import org.signonce.runtime.rpc.CallResult;
  * certificates behind conflict refusals, and learns of new operators. Detection continues while the ledger is down.
  */
 final class LedgerLink {
-    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration QUERY_INTERVAL = Duration.ofMillis(50);
     private static final int MAX_QUEUED_CONFLICTS = 32_768;
     private static final int MAX_QUERIED_CONFLICTS = 64;
@@ -101,19 +101,18 @@ final class LedgerLink {
     /** Certificates stay in the queue until they are answered, so a non-empty queue has exactly one query pending. */
     private void sendConflictQuery(ArrayDeque<Certificate> queue) {
         List<Certificate> refused = queue.stream().limit(MAX_QUERIED_CONFLICTS).toList();
-        ledger.findConflicts(refused.stream().map(Certificate::spend).toList(), result -> {
-            if (!(result instanceof CallResult.Success<List<List<Certificate>>>(var settled))) {
-                environment.schedule(RETRY_DELAY, () -> sendConflictQuery(queue));
-                return;
-            }
-            environment.offload(() -> extractEvidence(refused, settled), evidence -> {
-                evidence.forEach(evidenceListener);
-                refused.forEach(_ -> queue.removeFirst());
-                if (!queue.isEmpty()) {
-                    sendConflictQuery(queue);
-                }
-            });
-        });
+        new ConflictQuery(
+                        environment,
+                        ledger,
+                        refused.stream().map(Certificate::spend).toList(),
+                        settled -> environment.offload(() -> extractEvidence(refused, settled), evidence -> {
+                            evidence.forEach(evidenceListener);
+                            refused.forEach(_ -> queue.removeFirst());
+                            if (!queue.isEmpty()) {
+                                sendConflictQuery(queue);
+                            }
+                        }))
+                .start();
     }
 
     private static List<Evidence> extractEvidence(List<Certificate> refused, List<List<Certificate>> settled) {

@@ -17,10 +17,12 @@ import org.signonce.protocol.crypto.PublicKey;
 final class OperatorTable {
     private final Map<PublicKey, Long> maskByOperator = new HashMap<>();
     private final Set<PublicKey> convicted = new HashSet<>();
+    private final Map<Integer, Integer> thresholdsByCommitteeId = new HashMap<>();
     private Set<PublicKey> unconvicted = Set.of();
 
     void addCommittees(List<Committee> committees) {
         for (Committee committee : committees) {
+            thresholdsByCommitteeId.put(committee.id(), committee.threshold());
             committee
                     .operators()
                     .forEach(operator ->
@@ -55,6 +57,11 @@ final class OperatorTable {
             mask |= getMask(vote.operator());
         }
         return mask;
+    }
+
+    boolean isQuorum(int committeeId, long voterMask) {
+        return voterMask != -1
+                && Long.bitCount(voterMask) >= thresholdsByCommitteeId.getOrDefault(committeeId, Integer.MAX_VALUE);
     }
 
     private void updateUnconvicted() {

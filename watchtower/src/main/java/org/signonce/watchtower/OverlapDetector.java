@@ -99,8 +99,9 @@ final class OverlapDetector {
             if (voterMask == 0) {
                 continue;
             }
-            if (report.conflictRefused() || needsVerification(index.findMatches(spend, voterMask))) {
+            if (report.conflictRefused() || needsVerification(matchSpend(bundle, spendIndex, spend, voterMask))) {
                 suspects.set(spendIndex);
+                bundle.uncertified().clear(spendIndex);
             } else {
                 index.add(bundle, spendIndex, spend, voterMask);
                 indexed.set(spendIndex);
@@ -173,13 +174,41 @@ final class OverlapDetector {
             });
         } else {
             ScannedBundle scanned = scanBundle(logged.encoded());
-            logged.indexes().stream()
-                    .forEach(spendIndex -> index.add(
-                            bundle,
-                            spendIndex,
-                            scanned.spends().get(spendIndex).spend(),
-                            scanned.voterMasks()[spendIndex]));
+            logged.indexes().stream().forEach(spendIndex -> {
+                Spend spend = scanned.spends().get(spendIndex).spend();
+                matchSpend(bundle, spendIndex, spend, scanned.voterMasks()[spendIndex]);
+                index.add(bundle, spendIndex, spend, scanned.voterMasks()[spendIndex]);
+            });
         }
+    }
+
+    /** Indexes the valid votes for the uncertified spends of {@code evicted} again, as those of {@code target}. */
+    void retainUncertified(VoteIndex.Bundle evicted, ReportSource target, Runnable onFinished) {
+        Predicate<PublicKey> isAdmitted = operators.getUnconvicted()::contains;
+        environment.offload(
+                () -> keepValidVotes(selectCertificates(evicted.encoded(), evicted.uncertified()), isAdmitted),
+                certificates -> addVerified(target, /* conflictRefused= */ false, certificates, onFinished));
+    }
+
+    /**
+     * Returns the entries that overlap {@code spend} and share a voter with it, and updates {@link VoteIndex.Bundle#uncertified}. A
+     * certificate is unverified, so it counts only for the bundles of its own source.
+     */
+    private List<VoteIndex.Match> matchSpend(VoteIndex.Bundle bundle, int spendIndex, Spend spend, long voterMask) {
+        List<VoteIndex.Match> matches = index.findMatches(spend, -1);
+        boolean isQuorum = operators.isQuorum(spend.committeeId(), voterMask);
+        boolean isCertified = isQuorum;
+        for (VoteIndex.Match match : matches) {
+            if (match.sameSpend() && match.bundle().source().equals(bundle.source())) {
+                isCertified |= !match.bundle().uncertified().get(match.spendIndex());
+                if (isQuorum) {
+                    match.bundle().uncertified().clear(match.spendIndex());
+                }
+            }
+        }
+        bundle.uncertified().set(spendIndex, !isCertified);
+        matches.removeIf(match -> (match.voterMask() & voterMask) == 0);
+        return matches;
     }
 
     private void logBundle(VoteIndex.Bundle bundle, BitSet indexed) {
@@ -292,7 +321,7 @@ final class OverlapDetector {
         for (int spendIndex = 0; spendIndex < certificates.size(); spendIndex++) {
             Certificate certificate = certificates.get(spendIndex);
             long voterMask = operators.getMask(certificate.votes());
-            List<VoteIndex.Match> matches = index.findMatches(certificate.spend(), voterMask);
+            List<VoteIndex.Match> matches = matchSpend(bundle, spendIndex, certificate.spend(), voterMask);
             if (!isSurplusRepeat(matches, voterMask)) {
                 index.add(bundle, spendIndex, certificate.spend(), voterMask);
                 indexed.set(spendIndex);

@@ -2,9 +2,11 @@ package org.signonce.watchtower;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
@@ -27,8 +29,16 @@ final class VoteIndex {
     private static final int LOCATION = 2;
     private static final int BUNDLE_OVERHEAD_BYTES = 64;
 
-    /** A stored bundle of votes, or one statement. {@code verified} means that all of its signatures are valid. */
-    record Bundle(byte[] encoded, boolean verified, ReportSource source, boolean isStatement) {
+    /**
+     * A stored bundle of votes, or one statement. {@code verified} means that all of its signatures are valid.
+     *
+     * @param uncertified the spends for which the source has reported no certificate yet
+     */
+    record Bundle(byte[] encoded, boolean verified, ReportSource source, boolean isStatement, BitSet uncertified) {
+        Bundle(byte[] encoded, boolean verified, ReportSource source, boolean isStatement) {
+            this(encoded, verified, source, isStatement, new BitSet(0));
+        }
+
         Bundle(byte[] encoded, boolean verified, ReportSource source) {
             this(encoded, verified, source, false);
         }
@@ -40,6 +50,7 @@ final class VoteIndex {
     private final long salt;
     private final long maxAgeTicks;
     private final List<Generation> generations = new ArrayList<>();
+    private Consumer<Bundle> evictionListener = _ -> {};
     private long currentTick;
 
     private static final class Generation {
@@ -64,13 +75,14 @@ final class VoteIndex {
          * Releases bundles until the source uses at most half of its share, and returns whether that sufficed. Dropping only
          * whole generations would make the heap swing by a third.
          */
-        boolean releaseExcessBundles() {
+        boolean releaseExcessBundles(Consumer<Bundle> listener) {
             while (source.indexedBytes > source.maxIndexedBytes / 2) {
                 if (releasedCount == bundles.size()) {
                     return false;
                 }
                 Bundle bundle = Objects.requireNonNull(bundles.set(releasedCount++, null));
                 charge(-(bundle.encoded().length + BUNDLE_OVERHEAD_BYTES));
+                listener.accept(bundle);
             }
             return true;
         }
@@ -85,6 +97,11 @@ final class VoteIndex {
     VoteIndex(long salt, long maxAgeTicks) {
         this.salt = salt;
         this.maxAgeTicks = maxAgeTicks;
+    }
+
+    /** {@code listener} receives each bundle that leaves for lack of memory. It must not change the index. */
+    void setEvictionListener(Consumer<Bundle> listener) {
+        evictionListener = listener;
     }
 
     /** Adds an entry for each input of the spend at {@code spendIndex}. A bundle's spends are added consecutively. */
@@ -165,7 +182,8 @@ final class VoteIndex {
             generation.closed |= generation.byteCount >= source.maxIndexedBytes / GENERATIONS_PER_SHARE
                     || currentTick - generation.firstTick >= maxAgeTicks / GENERATIONS_PER_LIFETIME;
             long ageTicks = currentTick - generation.lastTick - 1;
-            if (ageTicks >= TICKS_PER_RETENTION && (ageTicks >= maxAgeTicks || !generation.releaseExcessBundles())) {
+            if (ageTicks >= TICKS_PER_RETENTION
+                    && (ageTicks >= maxAgeTicks || !generation.releaseExcessBundles(evictionListener))) {
                 source.indexedBytes -= generation.byteCount;
                 iterator.remove();
             }

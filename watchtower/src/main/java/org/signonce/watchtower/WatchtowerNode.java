@@ -34,6 +34,9 @@ public final class WatchtowerNode implements Node {
     /** The ledger has this fraction of the index, and so have all untrusted callers together, and all statements. */
     private static final int PUBLIC_SHARE_DIVISOR = 16;
 
+    /** This fraction of an acquirer's share holds its {@link UncertifiedVotes}. */
+    private static final int UNCERTIFIED_SHARE_DIVISOR = 8;
+
     private static final int MAX_VERIFYING_SUBMISSIONS = 64;
     private static final int MAX_DEFERRED_EVIDENCE = 4096;
 
@@ -48,6 +51,7 @@ public final class WatchtowerNode implements Node {
     private final ReportSource statementSource;
 
     private final Map<ReportSource, VoteLog> voteLogs = new LinkedHashMap<>();
+    private final Map<ReportSource, UncertifiedVotes> uncertifiedVotes = new LinkedHashMap<>();
     private final VoteIndex index;
     private final LedgerLink ledger;
     private final LedgerRelay relay;
@@ -75,9 +79,10 @@ public final class WatchtowerNode implements Node {
                 .map(group -> group.members().getFirst().organization())
                 .distinct()
                 .toList();
+        long acquirerBytes = (indexBytes - 3 * publicBytes) / Math.max(1, acquirers.size());
+        long uncertifiedBytes = acquirerBytes / UNCERTIFIED_SHARE_DIVISOR;
         for (String acquirer : acquirers) {
-            long acquirerBytes = (indexBytes - 3 * publicBytes) / acquirers.size();
-            trustedSources.put(acquirer, new ReportSource(acquirer, acquirerBytes));
+            trustedSources.put(acquirer, new ReportSource(acquirer, acquirerBytes - uncertifiedBytes));
         }
         for (NetworkDirectory.LedgerPartition partition : directory.ledgerPartitions()) {
             trustedSources.computeIfAbsent(
@@ -95,6 +100,17 @@ public final class WatchtowerNode implements Node {
                 this::addEvidence,
                 ledger::queryConflict,
                 (source, entry) -> Objects.requireNonNull(voteLogs.get(source)).appendEntry(entry));
+        for (String acquirer : acquirers) {
+            uncertifiedVotes.put(
+                    trustedSources.get(acquirer),
+                    new UncertifiedVotes(detector, new ReportSource(acquirer, uncertifiedBytes)));
+        }
+        index.setEvictionListener(bundle -> {
+            UncertifiedVotes retained = uncertifiedVotes.get(bundle.source());
+            if (retained != null) {
+                retained.addEvicted(bundle);
+            }
+        });
         this.publicReports = new PublicReportQueue(environment, networkId, detector, publicSource);
         this.scrubber = new StorageScrubber(environment, this::repairLog);
     }
@@ -167,9 +183,9 @@ public final class WatchtowerNode implements Node {
         Map<String, ReportSource> sourcesByLogName = new LinkedHashMap<>();
         sourcesByLogName.put("public-votes", publicSource);
         sourcesByLogName.put("statements", statementSource);
-        // An organization's name need not be a valid log name.
-        trustedSources.forEach((name, source) ->
-                sourcesByLogName.put("votes-" + UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)), source));
+        trustedSources.values().forEach(source -> sourcesByLogName.put(formatLogName(source), source));
+        uncertifiedVotes.forEach((source, retained) ->
+                sourcesByLogName.put("uncertified-" + formatLogName(source), retained.getTarget()));
         long lastTick = 0;
         for (Map.Entry<String, ReportSource> named : sourcesByLogName.entrySet()) {
             var log = new VoteLog(environment, named.getKey());
@@ -178,6 +194,11 @@ public final class WatchtowerNode implements Node {
                     lastTick, log.replayEntries(networkId, entry -> detector.restoreEntry(named.getValue(), entry)));
         }
         index.setTick(lastTick);
+    }
+
+    /** An organization's name need not be a valid log name. */
+    private static String formatLogName(ReportSource source) {
+        return "votes-" + UUID.nameUUIDFromBytes(source.name.getBytes(StandardCharsets.UTF_8));
     }
 
     private void repairLog(String name, long position) {

@@ -413,9 +413,69 @@ class WatchtowerNodeTest {
 
         reportFrom(gateway, certify(0, 1, 0));
 
+        assertThat(listConvicted()).isEqualTo(listOperators(0, 1));
+    }
+
+    @Test
+    void busySourceForgetsNoSurplusVote() {
+        Payment certified = network.createPayment(owner, lock, 0, 1);
+        reportFrom(gateway, network.certify(certified, 0, 1, 2), network.certify(certified, 3));
+        for (int offset = 1; offset < 500; offset++) {
+            reportFrom(gateway, certify(offset, 1, 0, 1, 2, 3, 4));
+        }
+
+        reportFrom(gateway, certify(0, 1, 3));
+
         ExpectedFailure.expectFailure(
-                "a watchtower forgets a vote once its source has used half of its share",
-                () -> assertThat(listConvicted()).isEqualTo(listOperators(0, 1)));
+                "a busy watchtower forgets a vote that its spend's certificate omits",
+                () -> assertThat(listConvicted()).isEqualTo(listOperators(3, 4)));
+    }
+
+    @Test
+    void surplusVotesAndRestartsDisplaceNoUncertifiedVote() {
+        reportFrom(gateway, certify(0, 1, 0));
+        for (int offset = 1; offset < 600; offset++) {
+            Payment payment = network.createPayment(owner, lock, offset, 1);
+            reportFrom(gateway, network.certify(payment, 3));
+            reportFrom(gateway, network.certify(payment, 0, 1, 2), network.certify(payment, 4));
+        }
+        for (int index = 0; index < WATCHTOWERS.size(); index++) {
+            getMachine(index).losePower();
+            startWatchtower(getMachine(index), false);
+        }
+
+        reportFrom(gateway, certify(0, 1, 0));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(listConvicted()).isEqualTo(listOperators(0, 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void mirrorIsAskedWhileThePrimaryIsDownOrSilent(boolean isSilent) {
+        Certificate settled = certify(0, 100, 0, 1, 2);
+        NetworkDirectory.LedgerPartition nodes =
+                directory.ledgerPartitions().get(new LedgerRouting(directory).getSpendPartition(settled.spend()));
+        simulation
+                .addMachine(nodes.mirror())
+                .boot()
+                .getNetwork()
+                .register(
+                        LedgerMethods.FIND_CONFLICTS,
+                        (_, _, responder) -> responder.respond(new CertificateBundle(List.of(settled))));
+        if (isSilent) {
+            simulation
+                    .addMachine(nodes.primary())
+                    .boot()
+                    .getNetwork()
+                    .register(LedgerMethods.FIND_CONFLICTS, (_, _, _) -> {});
+        }
+
+        new WatchtowerClient(gateway, directory)
+                .reportConflicts(0, new CertificateBundle(List.of(certify(0, 50, 0))).encode());
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(listConvicted()).isEqualTo(listOperators(0, 1));
     }
 
     @Test
@@ -513,8 +573,10 @@ class WatchtowerNodeTest {
                 List.of(),
                 List.of(network.committee),
                 List.of(
-                        new NetworkDirectory.LedgerPartition(Endpoint.parse("ledger@ledger:1"), null),
-                        new NetworkDirectory.LedgerPartition(Endpoint.parse("ledger@ledger:2"), null)),
+                        new NetworkDirectory.LedgerPartition(
+                                Endpoint.parse("ledger@ledger:1"), Endpoint.parse("ledger@mirror:1")),
+                        new NetworkDirectory.LedgerPartition(
+                                Endpoint.parse("ledger@ledger:2"), Endpoint.parse("ledger@mirror:2"))),
                 List.of(
                         new NetworkDirectory.GatewayGroup(List.of(GATEWAY)),
                         new NetworkDirectory.GatewayGroup(List.of(RIVAL_GATEWAY))),

@@ -20,6 +20,8 @@ import org.signonce.runtime.storage.RepairableLog;
  * extend the log after its successor has reconciled.
  */
 public final class LogMirror {
+    private static final long SILENCE_MILLIS = 1_500;
+
     private final Environment environment;
     private final int partition;
     private final StreamStore store;
@@ -29,6 +31,7 @@ public final class LogMirror {
     private final DiskSpace diskSpace;
     private LogTail tail;
     private boolean hasCaughtUp;
+    private long lastAppendMillis;
     private OptionalLong sessionToken = OptionalLong.empty();
 
     /** Serves the primary. {@code onSkipped} runs whenever the log has skipped records. */
@@ -41,6 +44,7 @@ public final class LogMirror {
         log = store.getLog();
         reads = environment.getStorage().createIoQueue();
         tail = readTail(log);
+        lastAppendMillis = environment.getMonotonicMillis();
         environment.getNetwork().register(MirrorMethods.SKIP, (_, request, responder) -> skip(request, responder));
         environment
                 .getNetwork()
@@ -52,6 +56,11 @@ public final class LogMirror {
     /** Returns whether this process has, at some point, held the primary's whole log. */
     public boolean hasCaughtUp() {
         return hasCaughtUp;
+    }
+
+    /** A serving primary appends at least once a second. */
+    public boolean isPrimarySilent() {
+        return environment.getMonotonicMillis() - lastAppendMillis >= SILENCE_MILLIS;
     }
 
     /** The scrubber repairs a damaged last record from the primary. */
@@ -91,6 +100,7 @@ public final class LogMirror {
         if (!diskSpace.admitChange(DiskSpace.Level.EXHAUSTED, responder)) {
             return;
         }
+        lastAppendMillis = environment.getMonotonicMillis();
         for (byte[] record : request.records()) {
             if (!tail.isFollowedBy(record)) {
                 responder.fail(

@@ -2,13 +2,15 @@ package org.signonce.ledger.service;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 
@@ -27,26 +29,33 @@ final class CertificateForwarder {
         watchtowers = new WatchtowerClient(environment, directory);
     }
 
-    /** Forwards those of the verified {@code certificates} whose decision took effect in batch {@code openHeight}. */
-    void forward(List<Certificate> certificates, List<Decision> decisions, long openHeight) {
-        if (directory.watchtowerGroups().isEmpty()) {
-            return;
+    /**
+     * Forwards all verified {@code certificates}: the ledger compares no vote of a refused or repeated one. For a claim, the watchtowers
+     * also ask for the certificates that it overlaps, which they may have forgotten.
+     */
+    void forward(List<Certificate> certificates, List<Decision> decisions) {
+        List<Certificate> claims = new ArrayList<>();
+        List<Certificate> others = new ArrayList<>();
+        for (int index = 0;
+                index < certificates.size() && !directory.watchtowerGroups().isEmpty();
+                index++) {
+            Outcome outcome = decisions.get(index).outcome();
+            (outcome == Outcome.CLAIMED || outcome == Outcome.CLAIM_VOIDED ? claims : others)
+                    .add(certificates.get(index));
         }
-        Map<Integer, List<Certificate>> certificatesByGroup = new TreeMap<>();
-        for (int index = 0; index < certificates.size(); index++) {
-            Certificate certificate = certificates.get(index);
-            Decision decision = decisions.get(index);
-            if (!decision.outcome().isRefusal() && decision.height() == openHeight) {
-                certificatesByGroup
-                        .computeIfAbsent(
-                                directory.getWatchtowerGroupIndex(
-                                        certificate.spend().partitionKey()),
-                                _ -> new ArrayList<>())
-                        .add(certificate);
-            }
-        }
-        certificatesByGroup.forEach((group, selected) -> environment.offload(
-                () -> new CertificateBundle(selected).encode(), bundle -> watchtowers.reportVotes(group, bundle)));
+        sendReports(claims, watchtowers::reportConflicts);
+        sendReports(others, watchtowers::reportVotes);
+    }
+
+    private void sendReports(List<Certificate> certificates, BiConsumer<Integer, byte[]> reporter) {
+        certificates.stream()
+                .collect(Collectors.groupingBy(
+                        certificate -> directory.getWatchtowerGroupIndex(
+                                certificate.spend().partitionKey()),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .forEach((group, selected) -> environment.offload(
+                        () -> new CertificateBundle(selected).encode(), bundle -> reporter.accept(group, bundle)));
     }
 
     void forwardStatements(List<CoinRelease> releases) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.PartitionView;
@@ -17,6 +18,7 @@ import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -88,34 +90,35 @@ public final class ConflictService {
             Map<Integer, Committee> committeesById =
                     partition.getView().getRegistry().getCommitteesById();
             loader.readLog(
-                    commandReader -> readCertificates(indexesByPosition, commandReader, committeesById), result -> {
+                    commandReader -> readCertificates(
+                            partition.getParameters().networkId(),
+                            indexesByPosition,
+                            commandReader,
+                            certificate -> certificate.retainValidVotes(Objects.requireNonNull(
+                                    committeesById.get(certificate.spend().committeeId())))),
+                    result -> {
                         logReadCount--;
                         result.sendTo(responder);
                     });
         }
     }
 
-    private CertificateBundle readCertificates(
+    /** @param voteFilter removes the invalid votes, which earlier releases logged too */
+    static CertificateBundle readCertificates(
+            NetworkId networkId,
             Map<Long, Set<Integer>> indexesByPosition,
             LongFunction<byte[]> commandReader,
-            Map<Integer, Committee> committeesById) {
+            UnaryOperator<Certificate> voteFilter) {
         List<Certificate> found = new ArrayList<>();
         indexesByPosition.forEach((position, indexes) -> {
-            List<Certificate> bundle = Command.SettleCertificates.readCertificates(
-                    partition.getParameters().networkId(), commandReader.apply(position));
+            List<Certificate> bundle =
+                    Command.SettleCertificates.readCertificates(networkId, commandReader.apply(position));
+            // A decoded vote holds the tree of its whole bundle until it is encoded alone.
             indexes.stream()
                     .limit((long) CertificateBundle.MAX_CERTIFICATES - found.size())
-                    .forEach(index -> found.add(compactCertificate(bundle.get(index), committeesById)));
+                    .forEach(index -> found.add(Certificate.CODEC.decode(
+                            networkId, voteFilter.apply(bundle.get(index)).encode())));
         });
         return new CertificateBundle(found);
-    }
-
-    /** Earlier releases logged invalid votes too, and a decoded vote holds the tree of its whole bundle. */
-    private Certificate compactCertificate(Certificate certificate, Map<Integer, Committee> committeesById) {
-        Committee committee =
-                Objects.requireNonNull(committeesById.get(certificate.spend().committeeId()));
-        return Certificate.CODEC.decode(
-                partition.getParameters().networkId(),
-                certificate.retainValidVotes(committee).encode());
     }
 }

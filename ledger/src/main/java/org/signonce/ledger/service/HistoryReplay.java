@@ -47,7 +47,7 @@ final class HistoryReplay {
         store = partition.getStore();
         SnapshotHead head = base == null ? SnapshotHead.createEmpty(end.extent().lineage()) : base.head();
         logPosition = head.getPosition();
-        history = new HistoryFile(store, partition.getLog(), head.extent(), null);
+        history = new HistoryFile(store, null, head.extent(), null);
         state = new PartitionState(partition.getSetup(), history);
         if (base != null) {
             base.restore(state);

@@ -8,22 +8,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.signonce.ledger.history.HistoryExtent;
 import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.replica.HistoryReplica;
 import org.signonce.ledger.replica.SnapshotHead;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.PartitionState;
 import org.signonce.ledger.store.LongTable;
-import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
-import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.disk.SnapshotFile;
@@ -42,9 +37,6 @@ import org.slf4j.LoggerFactory;
 final class SnapshotStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
     private static final String NAME = SnapshotHead.SNAPSHOT_NAME;
-
-    /** The newest rules version that each readable format has state for. */
-    private static final Map<Integer, Integer> RULES_VERSIONS = Map.of(4, 1, 5, 2, SnapshotHead.VERSION, 3);
 
     /** The mirror receives the derived streams with a snapshot, so a quiet partition takes one too, at a small cost. */
     private static final long MIN_QUIET_INTERVAL_MILLIS = 60_000;
@@ -149,7 +141,7 @@ final class SnapshotStore {
     /** Returns null if there is no readable snapshot. */
     @Nullable
     Content read() {
-        Loader loader = new Loader();
+        SnapshotLoader loader = new SnapshotLoader(networkId, genesis, null);
         try {
             if (!storage.readSnapshotChunks(NAME, loader)) {
                 return null;
@@ -158,13 +150,13 @@ final class SnapshotStore {
             LOGGER.warn("the snapshot is unreadable: {}", exception.getMessage());
             return null;
         }
-        lastSizeBytes = loader.sizeBytes;
+        lastSizeBytes = loader.getSizeBytes();
         return loader.getContent();
     }
 
     /** Reads another snapshot of this partition from the data directory. Blocks, on any thread. */
     Content readFile(String fileName) throws IOException {
-        Loader loader = new Loader();
+        SnapshotLoader loader = new SnapshotLoader(networkId, genesis, null);
         if (!SnapshotFile.readChunks(storage.getDisk(), fileName, loader)) {
             throw new NoSuchFileException(fileName);
         }
@@ -209,71 +201,5 @@ final class SnapshotStore {
         }
         int end = Math.min(rest.size(), offset + GROUP_BYTES);
         writer.write(Arrays.copyOfRange(rest.getBuffer(), offset, end), () -> writeRest(writer, rest, end, onDurable));
-    }
-
-    /** Consumes a snapshot's chunks in order. */
-    private final class Loader implements Consumer<byte[]> {
-        private final List<List<long[]>> tables = new ArrayList<>();
-
-        /** The table to which each of the remaining table chunks belongs. */
-        private final ArrayDeque<List<long[]>> chunkTargets = new ArrayDeque<>();
-
-        private final ByteWriter rest = new ByteWriter();
-        private SnapshotHead head = SnapshotHead.createEmpty(0);
-        private int version;
-        private long sizeBytes;
-
-        Content getContent() {
-            LongTable indexBuckets = null;
-            if (version != SnapshotHead.VERSION) {
-                indexBuckets = new LongTable(1);
-                tables.removeFirst().forEach(indexBuckets::restoreChunk);
-            }
-            return new Content(
-                    head,
-                    RULES_VERSIONS.getOrDefault(version, 0),
-                    indexBuckets,
-                    tables,
-                    new ByteReader(networkId, rest.getBuffer(), 0, rest.size()));
-        }
-
-        @Override
-        public void accept(byte[] bytes) {
-            if (sizeBytes == 0) {
-                readHead(bytes);
-            } else if (chunkTargets.isEmpty()) {
-                rest.writeRaw(bytes);
-            } else {
-                ByteBuffer group = ByteBuffer.wrap(bytes);
-                while (group.hasRemaining()) {
-                    long[] chunk = new long[group.getInt()];
-                    group.asLongBuffer().get(chunk);
-                    group.position(group.position() + chunk.length * Long.BYTES);
-                    chunkTargets.remove().add(chunk);
-                }
-            }
-            sizeBytes += bytes.length;
-        }
-
-        private void readHead(byte[] bytes) {
-            version = new ByteReader(networkId, bytes).readByte();
-            if (!RULES_VERSIONS.containsKey(version)) {
-                throw new DecodeException("ledger snapshot version must be one of %s, got %d"
-                        .formatted(new TreeSet<>(RULES_VERSIONS.keySet()), version));
-            }
-            ByteReader reader = new ByteReader(networkId, bytes);
-            if (version == SnapshotHead.VERSION) {
-                head = SnapshotHead.readFrom(reader);
-                genesis.requireSameLayout(new Command.Genesis(Hash.readFrom(reader), List.of()));
-            } else {
-                reader.skip(1);
-                head = new SnapshotHead(LogTail.CODEC.read(reader), new HistoryExtent(0, reader.readVarint(), 0));
-            }
-            while (reader.getRemaining() > 0) {
-                List<long[]> table = new ArrayList<>();
-                tables.add(table);
-                SnapshotParts.readEach(reader, () -> chunkTargets.add(table));
-            }
-        }
     }
 }

@@ -339,10 +339,7 @@ public final class SubmissionService {
                     if (!submission.isFromAcquirer() && verified.command() instanceof Command.ReleaseCoins release) {
                         forwarder.forwardStatements(release.releases());
                     } else if (!submission.isFromAcquirer()) {
-                        forwarder.forward(
-                                verified.certificates(),
-                                applied,
-                                partition.getState().getClosedHeight() + 1);
+                        forwarder.forward(verified.certificates(), applied);
                     }
                     sendReceipt(submission, submissionHash, decisions);
                 }

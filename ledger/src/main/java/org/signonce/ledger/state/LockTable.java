@@ -178,7 +178,6 @@ final class LockTable {
 
     LockEntry getEntry(int row) {
         long committeeAndLeaf = definitions.get(row, COMMITTEE_AND_LEAF);
-        long lastLeaf = states.get(row, LEAF_POINTER_AND_COUNT);
         return new LockEntry(
                 row,
                 new LockTerms(
@@ -189,11 +188,21 @@ final class LockTable {
                 states.get(row, HEIGHT_AND_FLAGS) >>> 8,
                 (int) committeeAndLeaf,
                 getSpentCoins(row),
-                new SpendHistory.Cursor(
-                        new SpendHistory.Subtree(states.get(row, LEAF_START), lastLeaf >>> 8, (int) (lastLeaf & 0xff)),
-                        states.get(row, ROOT_POINTER)),
+                readCursor(states, row),
                 isReclaimQueued(row) ? LockStatus.State.RECLAIM_QUEUED : LockStatus.State.OPEN,
                 hasFlag(row, HAS_SPEND_ANNOTATIONS));
+    }
+
+    static Hash readId(LongTable definitions, int row) {
+        return definitions.getHash(row, ID);
+    }
+
+    /** That of a free row has no ranges. */
+    static SpendHistory.Cursor readCursor(LongTable states, int row) {
+        long lastLeaf = states.get(row, LEAF_POINTER_AND_COUNT);
+        return new SpendHistory.Cursor(
+                new SpendHistory.Subtree(states.get(row, LEAF_START), lastLeaf >>> 8, (int) (lastLeaf & 0xff)),
+                states.get(row, ROOT_POINTER));
     }
 
     /** Marks the coins of {@code input} as spent in the live lock {@code entry}, and closes it if none remain. */

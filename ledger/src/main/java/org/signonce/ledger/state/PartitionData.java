@@ -32,6 +32,11 @@ record PartitionData(
         CertifiedLocks certifiedLocks,
         ReturnBalances returns,
         List<PublicKey> fundedOwners) {
+    /** Indexes in {@link #getTables}. */
+    static final int LOCK_DEFINITIONS_TABLE = 2;
+
+    static final int LOCK_STATES_TABLE = 3;
+
     static PartitionData create(PartitionState.Setup setup, HistoryFile history) {
         NetworkParameters parameters = setup.routing().directory().parameters();
         NetworkId networkId = parameters.networkId();

@@ -42,7 +42,7 @@ public final class HistoryFile {
     }
 
     private final StreamStore store;
-    private final MirroredLog log;
+    private final @Nullable MirroredLog log;
     private final long lineage;
     private final StreamAppender blobs;
     private final StreamAppender keys;
@@ -55,8 +55,8 @@ public final class HistoryFile {
     private long blockingLookupCount;
     private long itemStartBytes;
 
-    /** @param writes null for a history that only {@link #getAppenders} hold */
-    public HistoryFile(StreamStore store, MirroredLog log, HistoryExtent extent, @Nullable IoQueue writes) {
+    /** Without {@code log} and {@code writes}, it is for {@link #runBlocking} only, and just {@link #getAppenders} hold what is appended. */
+    public HistoryFile(StreamStore store, @Nullable MirroredLog log, HistoryExtent extent, @Nullable IoQueue writes) {
         this.store = store;
         this.log = log;
         lineage = extent.lineage();

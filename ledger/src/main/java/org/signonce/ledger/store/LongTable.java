@@ -12,7 +12,8 @@ import org.signonce.protocol.crypto.Hash;
  */
 public final class LongTable {
     private static final int CHUNK_ROW_BITS = 10;
-    private static final int CHUNK_ROW_MASK = (1 << CHUNK_ROW_BITS) - 1;
+    public static final int CHUNK_ROWS = 1 << CHUNK_ROW_BITS;
+    private static final int CHUNK_ROW_MASK = CHUNK_ROWS - 1;
 
     /** Stands for every chunk that has not been written. */
     private static final long[] ZERO_CHUNK = new long[0];

@@ -15,7 +15,7 @@ import org.signonce.ledger.log.MirroredLog;
 /** The history that has been loaded for one computation. The event loop and a loading thread use it in turn. */
 public final class ReadSet implements HistorySource {
     private final StreamAppender blobs;
-    private final MirroredLog log;
+    private final @Nullable MirroredLog log;
     private final Map<Long, byte[]> blobsByPointer = new HashMap<>();
     private final Map<Long, byte[]> commandsByPosition = new HashMap<>();
     private final Map<PointerQuery, Long> pointersByQuery = new HashMap<>();
@@ -24,7 +24,7 @@ public final class ReadSet implements HistorySource {
     /** Present only while another thread loads. */
     private @Nullable StreamReader reader;
 
-    ReadSet(StreamAppender blobs, MirroredLog log) {
+    ReadSet(StreamAppender blobs, @Nullable MirroredLog log) {
         this.blobs = blobs;
         this.log = log;
     }
@@ -43,7 +43,7 @@ public final class ReadSet implements HistorySource {
     @Override
     public byte[] readCommand(long position) {
         return commandsByPosition.computeIfAbsent(position, _ -> {
-            byte[] command = reader == null ? log.findUncommittedCommand(position) : null;
+            byte[] command = reader == null && log != null ? log.findUncommittedCommand(position) : null;
             return command != null ? command : MirroredLog.readCommand(requireReader(), position);
         });
     }

@@ -16,8 +16,11 @@ import org.signonce.protocol.access.AccessTable;
 import org.signonce.protocol.access.SignedQuery;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.RelayMethods;
+import org.signonce.protocol.api.ledger.TimeReply;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -29,9 +32,11 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.access.AccessGuard;
 import org.signonce.runtime.access.LedgerFacts;
+import org.signonce.runtime.access.QuerySigner;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 
 /** Key proofs and the limit by address, on a server whose handlers answer every request. */
@@ -48,6 +53,7 @@ class AccessGuardTest {
     private final PublicKey issuer = SigningKey.generate(new Random(2)).getPublicKey();
     private final Environment relay = simulation.addClientMachine("relay").boot();
     private final AccessGuard guard;
+    private boolean isRecovered = true;
 
     AccessGuardTest() {
         var directory = new NetworkDirectory(
@@ -68,7 +74,19 @@ class AccessGuardTest {
                 List.of());
         SimulatedEnvironment server = simulation.addMachine(SERVER).boot();
         guard = new AccessGuard(
-                server, directory, "ledger", () -> new AccessPolicy(2, true, List.of(), List.of()), LedgerFacts.NONE);
+                server, directory, "ledger", () -> new AccessPolicy(2, true, List.of(), List.of()), new LedgerFacts() {
+                    @Override
+                    public boolean isRecovered() {
+                        return isRecovered;
+                    }
+
+                    @Override
+                    public AcquirerStatus findAcquirer(PublicKey key) {
+                        assertThat(isRecovered).isTrue();
+                        return null;
+                    }
+                });
+        server.getNetwork().register(RelayMethods.GET_TIME, (_, _, _) -> {});
         server.getNetwork().installGuard(guard);
         server.getNetwork()
                 .register(LedgerMethods.GET_CLAIM_TOTALS, (_, _, responder) -> responder.respond(ClaimTotals.ZERO));
@@ -99,6 +117,23 @@ class AccessGuardTest {
                 signQuery("operator-0"))) {
             assertFails(runQuery(relay, altered), ErrorCode.UNAUTHENTICATED);
         }
+    }
+
+    /** A mirror never has the ledger's state. */
+    @Test
+    void nodeWithoutStateDecidesOnlyWhatNeedsNone() {
+        isRecovered = false;
+        var signer = new QuerySigner(relay, networkId);
+        signer.setReaderKey(() -> ownerKey);
+        CallResult<TimeReply> relayed = simulation.await(callback -> signer.sendQuery(
+                SERVER,
+                EncodedRequest.of(RelayMethods.GET_TIME, new RelayMethods.Request<>(0, Hash.ZERO)),
+                List.of(),
+                TIMEOUT,
+                callback));
+
+        assertFails(relayed, ErrorCode.FORBIDDEN);
+        assertThat(runQuery(relay, signQuery("ledger"))).isInstanceOf(CallResult.Success.class);
     }
 
     @Test

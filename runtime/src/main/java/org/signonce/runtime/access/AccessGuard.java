@@ -113,12 +113,21 @@ public final class AccessGuard {
             handler.handle(caller, request, responder);
             return;
         }
-        if (rule.kind() == AccessRule.Kind.PRIVATE && !facts.isRecovered()) {
+        var principal = new RequestPrincipal(
+                directory,
+                getPolicy(),
+                facts.isRecovered() ? facts : LedgerFacts.NONE,
+                caller.organization(),
+                caller.name(),
+                proof,
+                listOwnedLockIds(proof));
+        // The state only adds rights, so without it an admission is right, but a refusal or a filter may not be.
+        if (rule.kind() == AccessRule.Kind.PRIVATE
+                && !facts.isRecovered()
+                && (rule.responseFilter() != null || !rule.admitsRequest(principal, request))) {
             responder.fail(ErrorCode.UNAVAILABLE, "the partition is recovering");
             return;
         }
-        var principal = new RequestPrincipal(
-                directory, getPolicy(), facts, caller.organization(), caller.name(), proof, listOwnedLockIds(proof));
         if (!rule.admitsRequest(principal, request)) {
             responder.fail(
                     proof == null ? ErrorCode.UNAUTHENTICATED : ErrorCode.FORBIDDEN,
