@@ -8,7 +8,9 @@ the key was copied stopped all payments.
 | A gateway shared "this account shows another key than mine" as an unregistration | That stays local, and ends when its key changes. Only a revocation is shared |
 | The ledger listed an acquirer's merchants only for the key before the current one | It lists them for every earlier key while the newest rotation extends their reserves |
 
-**Cost.** None in formats. The list is a query, so replay is unchanged. The holder of any earlier key can read it for one window after each rotation.
+That let the holder of any earlier key read the list again after each rotation, as a tester (a model) read. Now only the keys that were replaced during the present extension can.
+
+**Cost.** One key for each acquirer that has rotated, at the end of a snapshot. The list is a query, so replay is unchanged.
 A gateway that is not upgraded still shares its view.
 
 **Tests.** `MerchantRegistryTest`, `RepeatedRotationTest`.

@@ -30,6 +30,9 @@ final class Acquirer {
     private long extensionStartHeight;
     private long extensionEndHeight;
 
+    /** The index of the key that was current when the extension started. */
+    private int extensionKeyIndex;
+
     Acquirer(List<PublicKey> reversalKeys) {
         this.reversalKeys = new ArrayList<>(reversalKeys);
     }
@@ -65,9 +68,19 @@ final class Acquirer {
         return reversalKeys.getLast();
     }
 
-    /** Returns whether a rotation has replaced {@code key}, and the extension of the newest one includes batch {@code height}. */
+    /** Returns whether a rotation has replaced {@code key} during the extension that includes batch {@code height}. */
     boolean hasRecentlyReplaced(PublicKey key, long height) {
-        return height <= extensionEndHeight && reversalKeys.contains(key) && !key.equals(getCurrentKey());
+        return height <= extensionEndHeight
+                && reversalKeys.indexOf(key) >= extensionKeyIndex
+                && !key.equals(getCurrentKey());
+    }
+
+    PublicKey getExtensionKey() {
+        return reversalKeys.get(extensionKeyIndex);
+    }
+
+    void setExtensionKey(PublicKey key) {
+        extensionKeyIndex = reversalKeys.indexOf(key);
     }
 
     boolean awaitsRotation() {
@@ -87,6 +100,7 @@ final class Acquirer {
     void startExtension(long height) {
         if (height > extensionEndHeight) {
             extensionStartHeight = height;
+            extensionKeyIndex = reversalKeys.size() - 1;
         }
         extensionEndHeight = UNTIL_ROTATION;
     }

@@ -230,6 +230,19 @@ final class Acquirers {
                         rulesVersion >= 3 ? reader.readVarint() : 0));
     }
 
+    void saveExtensionKeys(ByteWriter writer) {
+        writer.writeList(acquirersByReversalKey.values().stream()
+                .distinct()
+                .filter(acquirer -> acquirer.getReversalKeys().size() > 1)
+                .map(Acquirer::getExtensionKey)
+                .toList());
+    }
+
+    void restoreExtensionKeys(ByteReader reader) {
+        SnapshotParts.readAll(reader, PublicKey::readFrom)
+                .forEach(key -> Objects.requireNonNull(findByReversalKey(key)).setExtensionKey(key));
+    }
+
     void saveFormerKeys(ByteWriter writer) {
         writer.writeList(List.copyOf(revokedKeys)).writeVarint(graceEndHeights.size());
         graceEndHeights.forEach((grant, height) ->

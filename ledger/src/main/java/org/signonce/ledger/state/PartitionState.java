@@ -249,6 +249,7 @@ public final class PartitionState {
         operationRunner.save(writer);
         getClosedBatch().save(writer);
         writer.write(new Command.ScheduleRules(4, data.rules().getFirstHeight(4)));
+        data.acquirers().saveExtensionKeys(writer);
     }
 
     /**
@@ -264,6 +265,9 @@ public final class PartitionState {
         // A snapshot of an earlier release ends here. The head keeps its version, which a mirror of 0.3.0 checks.
         if (reader.getRemaining() > 0) {
             data.rules().scheduleVersion((Command.ScheduleRules) Command.CODEC.read(reader));
+        }
+        if (reader.getRemaining() > 0) {
+            data.acquirers().restoreExtensionKeys(reader);
         }
     }
 

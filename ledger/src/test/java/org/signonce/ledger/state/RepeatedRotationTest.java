@@ -22,4 +22,18 @@ class RepeatedRotationTest {
         assertThat(listsMerchants).isTrue();
         assertThat(acquirer.hasRecentlyReplaced(gatewayKey, 102)).isFalse();
     }
+
+    @Test
+    void laterRotationListsNoMerchantsForAKeyWhoseWindowHasEnded() {
+        var network = new TestNetwork(1);
+        PublicKey firstKey = network.createKey().getPublicKey();
+        PublicKey secondKey = network.createKey().getPublicKey();
+        var acquirer = new Acquirer(List.of(firstKey));
+        acquirer.rotateKey(secondKey, 1, 100);
+
+        acquirer.rotateKey(network.createKey().getPublicKey(), 200, 300);
+
+        assertThat(acquirer.hasRecentlyReplaced(firstKey, 201)).isFalse();
+        assertThat(acquirer.hasRecentlyReplaced(secondKey, 201)).isTrue();
+    }
 }
