@@ -190,7 +190,7 @@ public final class GatewayNode implements Node {
                         releases,
                         otherGroups));
         SettlementService settlements = new SettlementService(
-                environment, networkId, authorizer, secrets.reversalKeySource(), ledger, reversalService);
+                environment, networkId, authorizer, secrets.reversalKeySource(), ledger, reversalService, inspector);
         components = new Components(
                 receiver,
                 earlyReversals,

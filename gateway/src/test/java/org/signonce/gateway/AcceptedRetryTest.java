@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,8 @@ import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
@@ -30,6 +33,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
 /** The retry of an accepted payment is accepted, also by another group, when a new payment would be refused. */
@@ -204,6 +208,31 @@ class AcceptedRetryTest {
         expectFailure(
                 "groups that cannot reach each other do not compare their payment IDs",
                 () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, OTHER_GROUP})
+    void lookupSelectsNoVoidedSpendWhileTheAcceptedOneIsInAnOutbox(int gatewayIndex) {
+        Supplier<CallResult<Spend>> findPayment = () -> fixture.simulation.await(callback -> fixture.client.findPayment(
+                fixture.getGateway(gatewayIndex),
+                new PaymentLookup(fixture.terminal, payment.spend().paymentId()),
+                GatewayFixture.LONG_TIMEOUT,
+                callback));
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+        fixture.runBatches(2);
+        assertThat(findPayment.get().getOrThrow()).isEqualTo(payment.spend());
+        var loss = fixture.dropMethods("ledger.submit_certificates");
+        Payment second = payer.signAgain(payment);
+        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        assertThat(findPayment.get())
+                .isInstanceOfSatisfying(
+                        CallResult.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.NOT_FOUND));
+
+        loss.cancel();
+        fixture.runBatches(15);
+        assertThat(findPayment.get().getOrThrow()).isEqualTo(second.spend());
     }
 
     private void downgradeOtherGroup() {

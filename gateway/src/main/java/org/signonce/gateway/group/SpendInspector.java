@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.rpc.Access;
@@ -34,6 +36,9 @@ public final class SpendInspector {
             Codec.of(PaymentIdClaims::readFrom),
             Codec.of(SpendInspection::readFrom));
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A lookup goes on without the gateways that take longer. */
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(300);
 
     /** Bounds the calls that refused payments cause. */
     private static final Duration ROUND_DELAY = Duration.ofMillis(5);
@@ -87,9 +92,9 @@ public final class SpendInspector {
                 .filter(group -> group.getFirst().organization().equals(self.organization()))
                 .toList();
         List<Endpoint> gateways = groups.stream().flatMap(List::stream).toList();
-        this.paymentIdQueries = new QueryQueue(gateways, this::decidePaymentId);
-        this.certificateQueries =
-                new QueryQueue(gateways, (claims, index, answers, _) -> decideCertificate(claims, index, answers));
+        this.paymentIdQueries = new QueryQueue(gateways, CALL_TIMEOUT, this::decidePaymentId);
+        this.certificateQueries = new QueryQueue(
+                gateways, CALL_TIMEOUT, (claims, index, answers, _) -> decideCertificate(claims, index, answers));
     }
 
     public void start() {
@@ -107,6 +112,26 @@ public final class SpendInspector {
     /** Finds out whether the outbox of any group may hold a certificate of {@code spend}. */
     public void inspectOutboxes(Spend spend, Consumer<Verdict> callback) {
         certificateQueries.addQuery(spend, callback);
+    }
+
+    /**
+     * Finds out whether any group has charged the payment ID of {@code knownSpends} to a further spend. The caller bounds the number of queries.
+     */
+    public void inspectFurtherSpends(List<Spend> knownSpends, Consumer<Verdict> callback) {
+        PaymentIdClaims known = recentSpends.createClaims(knownSpends);
+        Set<Long> ignoredValues = new HashSet<>(Set.of(FingerprintTable.ABSENT, FingerprintTable.CONTESTED));
+        IntStream.range(0, known.getCount()).forEach(index -> ignoredValues.add(known.getValue(index)));
+        Rule rule = (_, index, answers, _) -> {
+            Predicate<Endpoint> hasFurtherSpend = gateway -> answers.containsKey(gateway)
+                    && !ignoredValues.contains(
+                            answers.get(gateway).assignments().getValue(index));
+            return groups.stream()
+                            .anyMatch(group ->
+                                    2 * group.stream().filter(hasFurtherSpend).count() > group.size())
+                    ? Verdict.CHARGED
+                    : Verdict.UNKNOWN;
+        };
+        new QueryQueue(paymentIdQueries.gateways, LOOKUP_TIMEOUT, rule).addQuery(knownSpends.getFirst(), callback);
     }
 
     private Verdict decidePaymentId(
@@ -196,12 +221,14 @@ public final class SpendInspector {
     /** Gathers the queries of one kind into rounds. */
     private final class QueryQueue {
         private final List<Endpoint> gateways;
+        private final Duration timeout;
         private final Rule rule;
         private final List<Spend> spends = new ArrayList<>();
         private final Map<Integer, Consumer<Verdict>> callbacksByIndex = new TreeMap<>();
         private int openCount;
 
-        QueryQueue(List<Endpoint> gateways, Rule rule) {
+        QueryQueue(List<Endpoint> gateways, Duration timeout, Rule rule) {
+            this.timeout = timeout;
             this.gateways = gateways;
             this.rule = rule;
         }
@@ -229,7 +256,7 @@ public final class SpendInspector {
                 if (gateway.equals(self)) {
                     inspectLocally(round.claims, onResult);
                 } else {
-                    environment.getNetwork().call(gateway, INSPECT, round.claims, CALL_TIMEOUT, onResult);
+                    environment.getNetwork().call(gateway, INSPECT, round.claims, timeout, onResult);
                 }
             }
         }

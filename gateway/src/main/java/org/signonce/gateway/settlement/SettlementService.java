@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.PaymentHistory;
+import org.signonce.gateway.group.SpendInspector;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.FairShareLimiter;
 import org.signonce.protocol.RefusalCode;
@@ -55,6 +56,7 @@ public final class SettlementService {
     private final Supplier<SigningKey> reversalKey;
     private final LedgerClient ledger;
     private final ReversalService reversals;
+    private final SpendInspector inspector;
     private final AcceptanceNotes acceptances;
     private final FairShareLimiter<PublicKey> openRequests = new FairShareLimiter<>();
     private final RoundRobinQueue<PublicKey, Lookup> waitingLookups = new RoundRobinQueue<>();
@@ -69,13 +71,15 @@ public final class SettlementService {
             Authorizer authorizer,
             Supplier<SigningKey> reversalKey,
             LedgerClient ledger,
-            ReversalService reversals) {
+            ReversalService reversals,
+            SpendInspector inspector) {
         this.environment = environment;
         this.networkId = networkId;
         this.authorizer = authorizer;
         this.reversalKey = reversalKey;
         this.ledger = ledger;
         this.reversals = reversals;
+        this.inspector = inspector;
         this.acceptances = new AcceptanceNotes(environment, networkId, authorizer, reversalKey, ledger);
     }
 
@@ -122,15 +126,16 @@ public final class SettlementService {
         } else if (!openRequests.tryAcquire(credential.merchant(), MAX_OPEN_REQUESTS)) {
             callback.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, RefusalCode.OVERLOADED.getDescription()));
         } else {
-            waitingLookups.addItem(credential.merchant(), new Lookup(query, result -> {
+            Consumer<CallResult<PaymentHistory>> onSelected = result -> {
                 openRequests.release(credential.merchant());
-                callback.accept(
-                        switch (result) {
-                            case CallResult.Success<List<PaymentHistory>>(List<PaymentHistory> found) ->
-                                selectPayment(credential, found);
-                            case CallResult.Failure<List<PaymentHistory>> failure -> failure.cast();
-                        });
-            }));
+                callback.accept(result);
+            };
+            waitingLookups.addItem(
+                    credential.merchant(),
+                    new Lookup(
+                            query,
+                            CallResult.forwardFailure(
+                                    onSelected, found -> finishLookup(credential, query, found, onSelected))));
             startLookups();
         }
     }
@@ -151,6 +156,27 @@ public final class SettlementService {
                 }
                 startLookups();
             });
+        }
+    }
+
+    /** A reversed spend must not stand for its payment ID while the certificate of an accepted one is in an outbox. */
+    private void finishLookup(
+            GatewayCredential credential,
+            PaymentQuery query,
+            List<PaymentHistory> found,
+            Consumer<CallResult<PaymentHistory>> callback) {
+        CallResult<PaymentHistory> selected = selectPayment(credential, found);
+        if (!query.paymentIds().isEmpty()
+                && selected instanceof CallResult.Success<PaymentHistory>(PaymentHistory payment)
+                && payment.isReversed()) {
+            inspector.inspectFurtherSpends(
+                    found.stream().map(PaymentHistory::getSpend).toList(),
+                    verdict -> callback.accept(
+                            verdict == SpendInspector.Verdict.CHARGED
+                                    ? selectPayment(credential, List.of())
+                                    : selected));
+        } else {
+            callback.accept(selected);
         }
     }
 
