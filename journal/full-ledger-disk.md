@@ -26,3 +26,6 @@ Requiring the approval for every registration was rejected: programs that follow
 **Cost.** Method 305. While strangers exhaust the budget, a debit of an account that never held money gets `UNAVAILABLE` instead of its final refusal, and a new merchant needs one command of its acquirer.
 
 **What only a fee could stop.** A key with one coin can transfer it for ever, and its operations equal those of a busy honest account.
+
+**Regression.** The first version charged a submission that issues money to a new account and then spends it, so the benchmark could not fund 1.6 million wallets. An independent tester (a model) found that.
+Test: `accountThatItsOwnSubmissionFundsNeedsNoBudget`.

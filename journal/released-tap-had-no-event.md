@@ -7,7 +7,7 @@
 **Cause.** The event stood for the voided spend's certificate. A release names coins and no payment, and then no certificate comes.
 
 **Fix.** Under rules version 4, the history lists each tap that is voided without a certificate, by its ID and by its locks. After a reversal or a release, and before its receipt, the primary looks for
-such taps whose coins are all released, and logs a command that adds their events. Its block has no batch entry, so headers and exports are unchanged. If a certificate still arrives, the feed omits its second event.
+such taps whose coins are all released, and logs a command that adds their events. Its block has no batch entry, so headers and exports are unchanged. If a certificate still arrives, the feed and the payment's lookup omit its second event. The lookup at first did not, which an independent tester (a model) found.
 
 **Rejected.** A batch entry would stop the auditors of earlier releases at an unknown tag. A list in memory would miss a release that follows a restart.
 

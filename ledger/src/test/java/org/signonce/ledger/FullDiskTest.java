@@ -163,6 +163,23 @@ class FullDiskTest {
     }
 
     @Test
+    void accountThatItsOwnSubmissionFundsNeedsNoBudget() {
+        setCapacity(ledger.getPrimary(0), 300 << 20);
+        var client = new LedgerClient(ledger.clientEnvironment, ledger.directory, Duration.ZERO);
+        var issue = new Operation.Issue(merchant.getPublicKey(), 1);
+        SignedOperation transfer = client.signOperation(new Operation.Transfer(lock.owner(), 1), merchant);
+
+        assertThat(ledger.<List<Decision>>tryCall(callback ->
+                        client.submitOperations(List.of(client.signOperation(issue, merchant), transfer), callback)))
+                .extracting("code")
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(ledger.<List<Decision>>call(callback -> client.submitOperations(
+                        List.of(client.signOperation(issue, ledger.keys.issuerKey), transfer), callback)))
+                .extracting(Decision::outcome)
+                .containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
     void registrationBeyondTheLimitWaitsUntilThatIsRaised() {
         var registration = new Operation.RegisterReversalKey(merchant.getPublicKey());
         SignedOperation first = ledger.client.signOperation(registration, ledger.keys.createKey());

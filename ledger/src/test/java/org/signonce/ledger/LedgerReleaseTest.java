@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Evidence;
@@ -24,6 +25,7 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
+import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
@@ -79,6 +81,13 @@ class LedgerReleaseTest {
 
         assertThat(ledger.submit(ledger.certify(first)).outcome()).isEqualTo(Outcome.CLAIM_VOIDED);
         assertThat(listReturnedSpends()).containsExactly(first.spend());
+        List<PaymentHistory> found = ledger.call(callback -> ledger.client
+                .getMerchantQueries()
+                .findPayments(PaymentQuery.parseId(null, first.id().toString()), callback));
+        assertThat(found.getFirst().listDistinctEvents())
+                .map(PaymentEvent::kind)
+                .containsExactly(PaymentEvent.Kind.REVERSED, PaymentEvent.Kind.RETURNED);
+        assertThat(found.getFirst().findCertificate()).isNotNull();
         assertReturned(100);
     }
 

@@ -83,9 +83,10 @@ final class SettlementHandlers {
         notes.fetchTexts(exchange, spend.payee().key(), List.of(spend), events, texts -> {
             List<EventView> views = events.isEmpty()
                     ? null
-                    : events.stream()
-                            .map(event -> EventView.of(routing, event, texts))
-                            .toList();
+                    : new PaymentHistory(events)
+                            .listDistinctEvents().stream()
+                                    .map(event -> EventView.of(routing, event, texts))
+                                    .toList();
             sendOutcome(
                     exchange,
                     SettlementService.translateDetails(details),

@@ -76,7 +76,9 @@ final class OperationAdmission {
             return "the ledger has reached max_merchant_accounts=" + maxMerchantAccounts
                     + describeRemedy(operations.getFirst());
         }
-        List<SignedOperation> unfunded = isFromAcquirer ? List.of() : view.listUnfunded(operations);
+        List<SignedOperation> unfunded = isFromAcquirer
+                ? List.of()
+                : view.listUnfunded(operations, partition.getParameters().issuerKey());
         // One stored operation puts its whole submission into the log.
         return unfunded.isEmpty() || tryCharge(submissionBytes + (long) RECORD_BYTES * unfunded.size())
                 ? null

@@ -2,7 +2,6 @@ package org.signonce.ledger.service;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -158,7 +157,7 @@ final class SnapshotStore {
     Content readFile(String fileName) throws IOException {
         SnapshotLoader loader = new SnapshotLoader(networkId, genesis, null);
         if (!SnapshotFile.readChunks(storage.getDisk(), fileName, loader)) {
-            throw new NoSuchFileException(fileName);
+            throw new IOException(fileName + " does not exist");
         }
         return loader.getContent();
     }

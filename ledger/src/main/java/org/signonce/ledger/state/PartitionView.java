@@ -120,11 +120,8 @@ public final class PartitionView {
     }
 
     /** See {@link UnfundedOperations}. */
-    public List<SignedOperation> listUnfunded(List<SignedOperation> operations) {
-        var unfunded = new UnfundedOperations(data);
-        return operations.stream()
-                .filter(signed -> unfunded.isUnfunded(signed, operations.size() == 1))
-                .toList();
+    public List<SignedOperation> listUnfunded(List<SignedOperation> operations, PublicKey issuerKey) {
+        return new UnfundedOperations(data, issuerKey).listUnfunded(operations);
     }
 
     /** Returns whether the issuer has registered the acquirer whose current or earlier key is {@code reversalKey}. */

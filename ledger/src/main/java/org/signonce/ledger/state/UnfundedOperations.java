@@ -1,14 +1,33 @@
 package org.signonce.ledger.state;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** Recognizes the operations that the ledger may have to store although their signer has neither money nor the issuer's authority. */
-record UnfundedOperations(PartitionData data) {
+record UnfundedOperations(PartitionData data, PublicKey issuerKey) {
+    /** An account counts as funded after an issue to it among {@code operations}. */
+    List<SignedOperation> listUnfunded(List<SignedOperation> operations) {
+        Set<PublicKey> issuedAccounts = new HashSet<>();
+        List<SignedOperation> unfunded = new ArrayList<>();
+        for (SignedOperation signed : operations) {
+            if (signed.operation() instanceof Operation.Issue issue
+                    && signed.signer().equals(issuerKey)) {
+                issuedAccounts.add(issue.account());
+            } else if (!issuedAccounts.contains(signed.signer()) && isUnfunded(signed, operations.size() == 1)) {
+                unfunded.add(signed);
+            }
+        }
+        return unfunded;
+    }
+
     /** @param isAlone whether {@code signed} is the only operation of its submission */
-    boolean isUnfunded(SignedOperation signed, boolean isAlone) {
+    private boolean isUnfunded(SignedOperation signed, boolean isAlone) {
         PublicKey signer = signed.signer();
         Acquirers acquirers = data.acquirers();
         if (acquirers.isRegistered(signer) || acquirers.findByIdentityKey(signer) != null) {

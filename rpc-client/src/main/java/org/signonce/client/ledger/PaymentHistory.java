@@ -22,6 +22,15 @@ public record PaymentHistory(List<PaymentEvent> events) {
                 .orElse(null);
     }
 
+    /** Omits the certificate of a tap that a release has already returned, as the feed does. */
+    public List<PaymentEvent> listDistinctEvents() {
+        List<PaymentEvent> repetitions = events.stream()
+                .filter(event -> event.kind() == PaymentEvent.Kind.RETURNED)
+                .skip(1)
+                .toList();
+        return events.stream().filter(event -> !repetitions.contains(event)).toList();
+    }
+
     public boolean isReversed() {
         return events.stream().anyMatch(event -> event.kind() == PaymentEvent.Kind.REVERSED);
     }
