@@ -7,5 +7,11 @@
 | A map over 1 MB could not be stored | Ratis limits an entry to its appender's buffer, and the map's own limits allow 5.5 MB. The leader also encoded the map once for each node | The buffer has 6 MiB, below the RPC limit of 8, and the map is encoded once | `RaftEntrySizeTest`, `StoredShardMapTest.storesAndReopensTheLargestMap` |
 | If every commit took over a second, each leader gave up its leadership | The probe for a stalled disk had a fixed timeout | The timeout doubles after each stalled probe, up to 8 s, and a fast probe resets it | `LogStallDetectorTest` |
 | With a damaged `shard-map/`, `start` exited with 70, and systemd restarted it for ever | Ratis opens in the background, where every failure was a halt | A halt for `UnusableDataException` exits with 2. Errors of the operating system keep 70 | `RaftRegisterTest.reportsADamagedLogAsUnusable` |
+| Damage in the log was found only at the next start | Ratis never reads a segment again | `RaftLogScrubber` compares the committed entries with Ratis's cache every 5 s, and rewrites them in place | `RaftRegisterTest.findsADamagedLogWhileItRuns`, `repairsACommittedEntryOfItsLastSegment` |
+| Damage in the last segment silently rolled a voter back | Ratis truncates it like a torn write. Its strict policy would stop every voter after a power loss | Each scrub stores the commit index, and a node whose log ends before it refuses to start | `RaftRegisterTest.refusesToStartWithoutACommittedEntryOfItsLastSegment` |
+| `node list` showed a new voter while the map still needed the previous majority | Ratis reports a configuration as soon as it is appended | The list changes when the second entry of the change is applied | `RaftRegisterTest.listsNewVotersOnlyOnceTheirChangeIsCommitted` |
 
-**Cost.** 5 MiB more direct memory for each guarantor. Nodes of 0.3.0 cannot store a map over 1 MB.
+A segment that Ratis has evicted from its cache, beyond the newest six, is reported but not rewritten. A later snapshot purges it. A guarantor that finds damage as it starts still refuses to run, and copies from its peers only after `signonce init`.
+Discarding its disk by itself was rejected: a fault that all nodes share, such as a bad release, would erase every copy.
+
+**Cost.** A small file, `commit-index`, is written every 5 s. 5 MiB more direct memory for each guarantor. Nodes of 0.3.0 cannot store a map over 1 MB.

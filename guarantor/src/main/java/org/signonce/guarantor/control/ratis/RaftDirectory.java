@@ -37,6 +37,30 @@ record RaftDirectory(Path root, UUID groupId) {
         }
     }
 
+    /** Returns an index through which the log was committed and durable, or -1 if the file is missing or damaged. */
+    long readCommitIndex() {
+        try {
+            String content = Files.readString(getCommitIndexFile());
+            long index = Long.parseLong(content.substring(content.lastIndexOf(' ') + 1));
+            return content.equals(formatCommitIndex(index)) ? index : -1;
+        } catch (IOException | NumberFormatException _) {
+            return -1;
+        }
+    }
+
+    void writeCommitIndex(long index) {
+        AtomicFiles.writePrivate(getCommitIndexFile(), formatCommitIndex(index));
+    }
+
+    /** Returns the format version, the complement of {@code index} as its checksum, and {@code index}. */
+    private static String formatCommitIndex(long index) {
+        return "1 " + ~index + " " + index;
+    }
+
+    private Path getCommitIndexFile() {
+        return root.resolve(groupId.toString()).resolve("commit-index");
+    }
+
     private Path getMarkerFile() {
         return root.resolveSibling(root.getFileName() + ".formatted");
     }

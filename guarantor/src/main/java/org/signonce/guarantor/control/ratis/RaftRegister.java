@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -27,6 +29,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -57,7 +60,11 @@ final class RaftRegister {
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(5);
 
-    private record Running(RaftServer server, RaftServer.Division division, RaftReceiver receiver) {}
+    private record Running(RaftServer server, RaftServer.Division division, RaftReceiver receiver) {
+        RegisterStateMachine getStateMachine() {
+            return (RegisterStateMachine) division.getStateMachine();
+        }
+    }
 
     private final Environment environment;
     private final Endpoint endpoint;
@@ -108,7 +115,7 @@ final class RaftRegister {
         serve(RaftMethods.INSTALL_SNAPSHOT, request -> request.getServerRequest(), RaftReceiver::installSnapshot);
         serve(RaftMethods.START_ELECTION, request -> request.getServerRequest(), RaftReceiver::startElection);
         supervise();
-        scrubSnapshot();
+        scrubFiles();
     }
 
     /** Closes the Ratis server and then runs {@code onStopped} on the event loop. */
@@ -164,6 +171,24 @@ final class RaftRegister {
                 : current.division().getRaftConf().getCurrentPeers().stream()
                         .map(Voter::fromPeer)
                         .toList();
+    }
+
+    /** Unlike {@link #listVoters}, returns the previous voters until a change is committed, because it may need their majority. */
+    List<Voter> listCommittedVoters() {
+        Running current = running;
+        if (current == null) {
+            return List.of();
+        }
+        RaftConfiguration latest = current.division().getRaftConf();
+        return Stream.of(
+                        current.getStateMachine().getAppliedPeers(),
+                        latest.getPreviousPeers(),
+                        latest.getCurrentPeers())
+                .filter(peers -> !peers.isEmpty())
+                .limit(1)
+                .flatMap(Collection::stream)
+                .map(Voter::fromPeer)
+                .toList();
     }
 
     void propose(Value proposal, Consumer<CallResult<Outcome>> callback) {
@@ -238,20 +263,25 @@ final class RaftRegister {
                 : new UnusableDataException("empty the data directory and run 'signonce init'", failure);
     }
 
-    private void scrubSnapshot() {
-        runOnPool(
-                peer -> CompletableFuture.completedFuture(
-                        ((RegisterStateMachine) peer.division().getStateMachine()).repairSnapshot()),
-                result -> {
-                    if (result instanceof CallResult.Success<Boolean>(Boolean wasDamaged) && wasDamaged) {
-                        StorageScrubber.getDamageCounter(environment.getMetrics())
-                                .increment();
-                        LOGGER.error("the snapshot in {} was damaged, and is repaired", directory.root());
-                    }
-                    if (!stopped) {
-                        environment.schedule(SUPERVISION_INTERVAL, this::scrubSnapshot);
-                    }
-                });
+    private void scrubFiles() {
+        runOnPool(peer -> CompletableFuture.completedFuture(repairFiles(peer)), result -> {
+            if (result instanceof CallResult.Success<Integer>(Integer damagedCount) && damagedCount > 0) {
+                StorageScrubber.getDamageCounter(environment.getMetrics()).add(damagedCount);
+                LOGGER.error("{} files in {} were damaged", damagedCount, directory.root());
+            }
+            if (!stopped) {
+                environment.schedule(SUPERVISION_INTERVAL, this::scrubFiles);
+            }
+        });
+    }
+
+    /** Returns the number of damaged files. The lock keeps it from writing after the server has closed. */
+    private synchronized int repairFiles(Running peer) throws IOException {
+        if (!peer.equals(running)) {
+            return 0;
+        }
+        return (peer.getStateMachine().repairSnapshot() ? 1 : 0)
+                + new RaftLogScrubber(peer.division(), directory).repairSegments();
     }
 
     private void scheduleSupervision() {
@@ -281,6 +311,7 @@ final class RaftRegister {
         try {
             RaftServer.Division division = server.getDivision(group.getGroupId());
             requireSnapshotBeforeLog(division);
+            new RaftLogScrubber(division, directory).requireCommittedEntries();
             directory.markFormatted();
             var receiver = new RaftReceiver(division, directory, settings.electionTimeout(), environment::halt);
             running = new Running(server, division, receiver);

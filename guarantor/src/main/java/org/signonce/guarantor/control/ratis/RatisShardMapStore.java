@@ -154,9 +154,12 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
         return register.findLeader().map(Voter::nodeId).orElse(null);
     }
 
-    /** Returns the peer IDs of the voters, as far as this node knows. */
+    /** Returns the peer IDs of the committed voters, as far as this node knows. */
     public List<String> listVoterIds() {
-        return register.listVoters().stream().map(Voter::getPeerId).sorted().toList();
+        return register.listCommittedVoters().stream()
+                .map(Voter::getPeerId)
+                .sorted()
+                .toList();
     }
 
     /** Returns this node's address among the current or the first voters, or its configured one if it is in neither. */

@@ -6,13 +6,16 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
@@ -26,6 +29,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +84,7 @@ final class RegisterStateMachine extends BaseStateMachine {
     private final Consumer<Value> onValue;
     private final BiConsumer<String, Throwable> onFatalError;
     private Value value = Value.EMPTY;
+    private volatile List<RaftPeer> appliedPeers = List.of();
     private @Nullable StoredSnapshot latestSnapshot;
 
     RegisterStateMachine(RaftDirectory directory, Consumer<Value> onValue, BiConsumer<String, Throwable> onFatalError) {
@@ -143,6 +148,17 @@ final class RegisterStateMachine extends BaseStateMachine {
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.valueOf(new Outcome(stored, value).encode()));
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        appliedPeers = ProtoUtils.toRaftPeers(
+                configuration.getOldPeersCount() > 0 ? configuration.getOldPeersList() : configuration.getPeersList());
+    }
+
+    /** Returns the voters before any unfinished change, or none until this process has applied a configuration. */
+    List<RaftPeer> getAppliedPeers() {
+        return appliedPeers;
     }
 
     /** Ratis calls this before it counts appended entries as durable, possibly in a segment that it just created. */

@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -34,7 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
-import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.disk.StorageScrubber;
@@ -214,9 +214,81 @@ class RaftRegisterTest {
         Counter damageCounter = StorageScrubber.getDamageCounter(environment.getMetrics());
         waitUntil(() -> damageCounter.getValue() > 0);
 
-        ExpectedFailure.expectFailure(
-                "the shard map's log is checked only at the start",
-                () -> assertThat(damageCounter.getValue()).isGreaterThan(1));
+        assertThat(damageCounter.getValue()).isGreaterThan(1);
+    }
+
+    @Test
+    void repairsACommittedEntryOfItsLastSegment() throws Exception {
+        byte[] content = commitEntryAndAwaitScrub();
+
+        damageFirstEntry();
+        waitUntil(
+                () -> StorageScrubber.getDamageCounter(environment.getMetrics()).getValue() > 0);
+
+        assertThat(getFirstSegment()).hasBinaryContent(content);
+    }
+
+    @Test
+    void refusesToStartWithoutACommittedEntryOfItsLastSegment() throws Exception {
+        commitEntryAndAwaitScrub();
+        stopFollower();
+
+        damageFirstEntry();
+        startFollower();
+
+        assertHalted("was committed");
+    }
+
+    @Test
+    void listsNewVotersOnlyOnceTheirChangeIsCommitted() throws Exception {
+        startFollower();
+        List<Voter> next =
+                List.of(voters.get(0), voters.get(1), voters.get(2), new Voter("n4", 1, endpoint.toAddress()));
+        LogEntryProto joint = createConfigurationEntry(0, voters, next);
+        LogEntryProto stable = createConfigurationEntry(2, List.of(), next);
+
+        appendUntilAnswered(createAppend(1, null, -1, joint));
+        assertThat(register.listCommittedVoters()).hasSameElementsAs(voters);
+        appendUntilAnswered(createAppend(1, joint, 1, createEntry(1, 1, encodeValue(1)), stable));
+        appendUntilAnswered(createAppend(1, stable, 1));
+        waitUntil(() -> appliedVersion.get() == 1);
+        assertThat(register.listCommittedVoters()).hasSameElementsAs(voters);
+
+        appendUntilAnswered(createAppend(1, stable, 2));
+        waitUntil(() -> register.listCommittedVoters().containsAll(next));
+    }
+
+    private static LogEntryProto createConfigurationEntry(long index, List<Voter> previous, List<Voter> next) {
+        var configuration = RaftConfigurationProto.newBuilder();
+        previous.forEach(voter -> configuration.addOldPeers(voter.toPeer().getRaftPeerProto()));
+        next.forEach(voter -> configuration.addPeers(voter.toPeer().getRaftPeerProto()));
+        return LogEntryProto.newBuilder()
+                .setTerm(1)
+                .setIndex(index)
+                .setConfigurationEntry(configuration)
+                .build();
+    }
+
+    /** Returns the content of the only segment. */
+    private byte[] commitEntryAndAwaitScrub() throws Exception {
+        startFollower();
+        LogEntryProto entry = createEntry(1, 0, encodeValue(1));
+        appendUntilAnswered(createAppend(1, null, -1, entry));
+        appendUntilAnswered(createAppend(1, entry, 0));
+        waitUntil(() -> new RaftDirectory(dataDirectory.resolve("shard-map"), GROUP_ID).readCommitIndex() == 0);
+        assertThat(StorageScrubber.getDamageCounter(environment.getMetrics()).getValue())
+                .isZero();
+        return Files.readAllBytes(getFirstSegment());
+    }
+
+    private void damageFirstEntry() throws Exception {
+        byte[] content = Files.readAllBytes(getFirstSegment());
+        content[20] ^= 1;
+        Files.write(getFirstSegment(), content, StandardOpenOption.WRITE);
+    }
+
+    private Path getFirstSegment() {
+        return dataDirectory.resolve("shard-map/" + GROUP_ID + "/current/log_inprogress_0");
     }
 
     private void appendUntilPurged() throws Exception {
