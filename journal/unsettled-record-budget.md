@@ -9,8 +9,12 @@
 The first version ranked whole amounts. A second tester (a model) had the other operators certify 999 coins of each record of 1,000 back to the cheater. The rank now omits what the ledger shows as spent, and a
 node remembers each lock's mean through a ledger outage.
 
-**Still open.** Memory is bounded, so some cheater can always fill it. It must now keep about 4,000,000 times the honest amount locked, or get its coins back just before a ledger outage, or see the node restart during one. Above `max_table_bytes` a node keeps no old record of anyone, and a cheater with very many locks can get it there.
+Above `max_table_bytes` a node kept no old record of anyone, and a cheater could get it there with very many locks of single coins. A full table now has a budget too, of one record for each 4 KiB, with the same ranks.
+
+**Still open.** A cheater displaces a record if it keeps the budget times the honest amount locked, or gets its coins back just before a ledger outage, or sees the node restart during one.
+No choice of records can prevent that. Let each of budget + 1 keys send one equal unsettled spend. The node must forget one of them, and it receives the same messages whether that key is the only honest one or belongs to the cheater.
+Refusing votes at the bound instead would let the cheater stop all payments. Records on disk would raise the bound, and were not built.
 
 **Cost.** In a long ledger outage, the smallest taps lose their records first. A burst can exceed the budget for one sweep.
 
-**Test.** `OwnerIsolationTest.spendsOfSingleCoinsDoNotDisplaceTheRecordsOfLargerOnes` and `recycledCoinsDoNotDisplaceTheRecordsOfAnotherOwner`.
+**Tests.** `UnsettledRecordBudgetTest`, `OwnerIsolationTest.spendsOfSingleCoinsDoNotDisplaceTheRecordsOfLargerOnes` and `recycledCoinsDoNotDisplaceTheRecordsOfAnotherOwner`.

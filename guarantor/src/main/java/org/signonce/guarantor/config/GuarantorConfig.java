@@ -16,7 +16,7 @@ import org.signonce.runtime.rpc.Network;
  * @param checkpointMinLogBytes the log size below which no checkpoint starts
  * @param checkpointBytesPerSecond the rate at which a checkpoint writes
  * @param maxUnsettledRecords how many old records of unsettled spends a node keeps before it coalesces by age alone
- * @param maxTableBytes the size of the lock table above which a node keeps no old record of an unsettled spend
+ * @param maxTableBytes the size of the lock table above which a node keeps only one old unsettled record for each 4 KiB of it
  */
 public record GuarantorConfig(
         int maxQueuedSpends,

@@ -22,7 +22,6 @@ public final class ExpiryService {
     private static final Duration BUSY_LOCK_INTERVAL = Duration.ofSeconds(1);
 
     private final Environment environment;
-    private final GuarantorConfig config;
     private final LockStore store;
     private final ReplicaSet replicas;
     private final LedgerClient ledger;
@@ -39,8 +38,7 @@ public final class ExpiryService {
             ReplicaSet replicas,
             RecordFormatGate formatGate) {
         this.environment = environment;
-        this.config = config;
-        this.budget = new UnsettledRecordBudget(config.maxUnsettledRecords());
+        this.budget = new UnsettledRecordBudget(store.getTable(), config.maxUnsettledRecords(), config.maxTableBytes());
         this.store = store;
         this.replicas = replicas;
         this.ledger = new LedgerClient(environment, directory);
@@ -74,15 +72,7 @@ public final class ExpiryService {
         Runnable scheduleNextRound = () -> environment.schedule(
                 Duration.ofMillis(Math.max(0, nextRoundMillis - environment.getMonotonicMillis())),
                 () -> runRound(partition));
-        new TableSweep(
-                        environment,
-                        config,
-                        budget,
-                        store.getTable(),
-                        replicas,
-                        settler,
-                        roundInterval,
-                        scheduleNextRound)
+        new TableSweep(environment, budget, store.getTable(), replicas, settler, roundInterval, scheduleNextRound)
                 .runStep();
     }
 

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
@@ -40,7 +39,6 @@ final class TableSweep {
     private final Runnable onFinished;
     private final Deque<ShardConfiguration> pendingShards;
     private final long lockCount;
-    private final boolean isTableFull;
     private final Counter forcedCounter;
     private final List<LockKey> dueLocks = new ArrayList<>();
     private @Nullable KeyRange remainingKeys;
@@ -49,7 +47,6 @@ final class TableSweep {
 
     TableSweep(
             Environment environment,
-            GuarantorConfig config,
             UnsettledRecordBudget budget,
             RecordTable table,
             ReplicaSet replicas,
@@ -66,7 +63,6 @@ final class TableSweep {
         this.onFinished = onFinished;
         this.pendingShards = new ArrayDeque<>(replicas.listServedShards());
         this.lockCount = Math.max(1, table.countLocks(KeyRange.ALL));
-        this.isTableFull = table.getLiveBytes() > config.maxTableBytes();
         this.forcedCounter = environment
                 .getMetrics()
                 .getCounter(
@@ -135,9 +131,7 @@ final class TableSweep {
         }
         long nowSeconds = LockStore.getTimeSeconds(environment);
         for (LockKey lock : locks) {
-            if (isTableFull
-                    ? table.limitOldRecords(lock, nowSeconds, 0, (_, _) -> true)
-                    : budget.limitRecords(table, lock, spentRanges.get(lock), nowSeconds)) {
+            if (budget.limitRecords(lock, spentRanges.get(lock), nowSeconds)) {
                 forcedCounter.increment();
             }
         }

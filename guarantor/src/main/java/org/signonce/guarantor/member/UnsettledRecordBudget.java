@@ -14,7 +14,12 @@ import org.signonce.protocol.IntervalSet;
  * another spend has consumed cost nothing.
  */
 final class UnsettledRecordBudget {
+    /** A full table keeps one old record for this many of its bytes, which adds at most 7% with the mean amounts. */
+    private static final long FULL_TABLE_BYTES_PER_RECORD = 4_096;
+
+    private final RecordTable table;
     private final long maxCount;
+    private final long maxTableBytes;
 
     // Both are indexed by the number of leading zeros of an amount.
     private final long[] counts = new long[Long.SIZE];
@@ -24,16 +29,21 @@ final class UnsettledRecordBudget {
     // answer.
     private Map<LockKey, Long> meanAmounts = new HashMap<>();
     private Map<LockKey, Long> previousMeanAmounts = Map.of();
+    private boolean isTableFull;
 
-    UnsettledRecordBudget(long maxCount) {
+    UnsettledRecordBudget(RecordTable table, long maxCount, long maxTableBytes) {
+        this.table = table;
         this.maxCount = maxCount;
+        this.maxTableBytes = maxTableBytes;
     }
 
-    /** Divides the budget by what the previous sweep has counted. */
+    /** Divides the budget by what the previous sweep has counted. A full table has a smaller one, and no record outside it. */
     void startSweep() {
         previousMeanAmounts = meanAmounts;
         meanAmounts = new HashMap<>();
-        long remainingCount = maxCount;
+        isTableFull = table.getLiveBytes() > maxTableBytes;
+        table.setProtectedRecordCount(isTableFull ? 0 : RecordTable.PROTECTED_RECORDS);
+        long remainingCount = isTableFull ? Math.min(maxCount, maxTableBytes / FULL_TABLE_BYTES_PER_RECORD) : maxCount;
         for (int index = 0; index < counts.length; index++) {
             quotas[index] = remainingCount;
             remainingCount -= counts[index];
@@ -46,11 +56,11 @@ final class UnsettledRecordBudget {
      *
      * @param spentRanges null if the ledger did not answer
      */
-    boolean limitRecords(RecordTable table, LockKey lock, @Nullable IntervalSet spentRanges, long nowSeconds) {
+    boolean limitRecords(LockKey lock, @Nullable IntervalSet spentRanges, long nowSeconds) {
         long maxAmount = previousMeanAmounts.getOrDefault(lock, Long.MAX_VALUE);
         var amounts = new LongSummaryStatistics();
         var unspentAmounts = new LongSummaryStatistics();
-        boolean hasCoalesced = table.limitOldRecords(lock, nowSeconds, RecordTable.PROTECTED_RECORDS, (start, end) -> {
+        boolean hasCoalesced = table.limitOldRecords(lock, nowSeconds, (start, end) -> {
             long amount = end - start;
             long unspentAmount = spentRanges == null
                     ? Math.min(amount, maxAmount)
@@ -59,7 +69,8 @@ final class UnsettledRecordBudget {
             unspentAmounts.accept(unspentAmount);
             return isExceededBy(unspentAmount);
         });
-        if (unspentAmounts.getSum() < amounts.getSum()) {
+        if (unspentAmounts.getSum() < amounts.getSum()
+                && (!isTableFull || meanAmounts.size() < maxTableBytes / FULL_TABLE_BYTES_PER_RECORD)) {
             meanAmounts.put(lock, unspentAmounts.getSum() / unspentAmounts.getCount());
         }
         return hasCoalesced;

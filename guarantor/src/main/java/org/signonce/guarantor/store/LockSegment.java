@@ -41,6 +41,7 @@ final class LockSegment {
         final Set<LockKey> busyLocks = new LinkedHashSet<>();
         LockState scratchState = new LockState();
         long sequence;
+        int protectedRecordCount = RecordTable.PROTECTED_RECORDS;
 
         Context(NetworkId networkId, long hashSeed) {
             this.networkId = networkId;
@@ -270,7 +271,7 @@ final class LockSegment {
             }
             consumer.accept(slots.getKey(slot));
             // Each sweep must count the records that fall under the node's limit.
-            return state.getRecordCount() > RecordTable.PROTECTED_RECORDS
+            return state.getRecordCount() > context.protectedRecordCount
                     ? nowSeconds
                     : nowSeconds + Math.min((nowSeconds - dueSeconds) / 4, MAX_RETRY_SECONDS);
         });
@@ -287,10 +288,10 @@ final class LockSegment {
     }
 
     /** See {@link RecordTable#limitOldRecords}. */
-    boolean limitOldRecords(int slot, long nowSeconds, int protectedCount, LockState.RangePredicate isExcess) {
+    boolean limitOldRecords(int slot, long nowSeconds, LockState.RangePredicate isExcess) {
         long previousSequence = context.sequence;
         applyChange(slot, decodeState(slot), state -> {
-            boolean changed = state.limitOldRecords(nowSeconds, protectedCount, isExcess);
+            boolean changed = state.limitOldRecords(nowSeconds, context.protectedRecordCount, isExcess);
             return state.enforceLimits() || changed;
         });
         return context.sequence > previousSequence;

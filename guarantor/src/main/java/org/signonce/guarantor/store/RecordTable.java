@@ -398,15 +398,18 @@ public final class RecordTable {
                 : segment.coalesceLock(slot, spentRanges, nowSeconds, maxUnsettledCount);
     }
 
+    /** Sets how many of each lock's newest old records are exempt from {@link #limitOldRecords}. */
+    public void setProtectedRecordCount(int recordCount) {
+        context.protectedRecordCount = recordCount;
+    }
+
     /**
-     * Passes the coins of each old record of a lock, except the newest {@code protectedCount}, to {@code isExcess}, and
+     * Passes the coins of each old record of a lock, except the protected ones, to {@code isExcess}, and
      * coalesces the record if that returns true. Returns whether it has coalesced any.
      */
-    public boolean limitOldRecords(
-            LockKey key, long nowSeconds, int protectedCount, LockState.RangePredicate isExcess) {
+    public boolean limitOldRecords(LockKey key, long nowSeconds, LockState.RangePredicate isExcess) {
         return isCoalescible(key)
-                && getOrCreateSegment(key)
-                        .limitOldRecords(getSlots(key).findSlot(key), nowSeconds, protectedCount, isExcess);
+                && getOrCreateSegment(key).limitOldRecords(getSlots(key).findSlot(key), nowSeconds, isExcess);
     }
 
     /** Returns whether a lock has an exact record or a gap. */
