@@ -9,7 +9,14 @@ and the peer would delete the last copy. So the outbox first takes a new incarna
 
 Fetching the record by its ID and rewriting it was rejected, because the ID of a spilled record is only in the damaged bytes.
 
-**Cost.** The peers submit that gateway's backlog a second time. It takes payments, but is not ready until it has copied from both peers, which waits for the end of a spill.
-If a restart finds the marker of a discarded record damaged, that refused spend is charged until its terminal's reversal. A gateway without peers still halts, and so does one whose disk reports an I/O error.
+An independent tester (a model) broke the first version twice:
 
-**Tests.** `OutboxSpillTest`, `OutboxRebuildTest`.
+| Symptom | Cause | Fix |
+|---|---|---|
+| A refused spend was charged | The damaged record was its discard, of which no peer has a copy | After damage, recovery drops each certificate whose payment ID this gateway has assigned to another spend |
+| A payment was lost with the disk of its other holder | The scrub had found the damage, but only a read started the repair | The scrub starts it too, and rewrites entries that are in memory |
+
+**Cost.** The peers submit that gateway's backlog a second time. It takes payments, but is not ready until it has copied from both peers, which waits for the end of a spill.
+A gateway without peers still halts, and so does one whose disk reports an I/O error.
+
+**Tests.** `OutboxSpillTest`, `OutboxRebuildTest`, `DuplicatePaymentIdTest`.

@@ -155,6 +155,31 @@ class DuplicatePaymentIdTest {
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(2 * PRICE);
     }
 
+    @Test
+    void refusalOutlastsDamageToTheRecordOfItsDiscard() {
+        dropFingerprintStream();
+        fixture.stopLedger();
+        assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.submitPayment(first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.submitPayment(2, fixture.createRequest(second)).refusal())
+                .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        SimulatedDisk disk = fixture.gatewayMachines.get(2).getDisk();
+        String segment = Collections.max(disk.listFiles().stream()
+                .filter(name -> name.matches("certificates\\..*log"))
+                .toList());
+        int discardOffset = disk.getFileSize(segment) - 1;
+        assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        disk.corruptByte(segment, discardOffset);
+
+        fixture.restartGateway(2, false);
+        fixture.startLedger();
+        fixture.runBatches(8);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(3 * PRICE);
+    }
+
     private void dropFingerprintStream() {
         fixture.simulation
                 .getNetwork()

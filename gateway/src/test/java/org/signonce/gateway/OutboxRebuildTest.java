@@ -82,6 +82,34 @@ class OutboxRebuildTest {
                         .containsEntry("completion_entries", 0));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void entryThatAScrubFindsDamagedOutlastsTheDiskOfItsOtherHolder(int damagedIndex) {
+        fixture.stopLedger();
+        int paymentCount = 100;
+        for (int count = 0; count < paymentCount; count++) {
+            assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        }
+        SimulatedDisk disk = fixture.gatewayMachines.get(damagedIndex).getDisk();
+        disk.corruptByte(
+                disk.listFiles().stream()
+                        .filter(name -> name.matches("certificates\\..*log"))
+                        .sorted()
+                        .toList()
+                        .get(2),
+                100);
+        fixture.runBatches(70);
+        fixture.awaitReady();
+
+        fixture.restartGateway(1 - damagedIndex, true);
+        fixture.awaitReady();
+        fixture.restartGateway(damagedIndex, false);
+        fixture.startLedger();
+        fixture.runBatches(10);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(paymentCount * PRICE);
+    }
+
     /** The backlog exceeds both a page of records and a page of held IDs. */
     @Test
     void largeBacklogIsCopiedWhole() {

@@ -242,15 +242,21 @@ public final class Outbox {
         store.readPayload(entry, callback, onDamaged);
     }
 
+    /** Returns whether damage may hide that {@code entry} was discarded. If it was not, a peer has a copy. */
+    public boolean mayBeDiscarded(OutboxEntry entry) {
+        return store.mayBeDiscarded(entry);
+    }
+
     /** Marks the work of {@code entry} as finished, here and on the peers. */
     public void release(OutboxEntry entry) {
 
         store.release(entry);
     }
 
-    /** If {@code name} is this outbox's log, deletes the damaged segment once its records are finished. Peers hold their copies. */
+    /** If {@code name} is this outbox's log, replaces its damaged entries, and deletes the segment once its records are finished. */
     public void repairLog(String name, long position) {
         if (name.equals(kind.getLogName())) {
+            store.repairEntries(position);
             store.retireSegment(position);
         }
     }

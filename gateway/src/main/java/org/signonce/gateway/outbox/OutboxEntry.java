@@ -35,6 +35,10 @@ public final class OutboxEntry {
         this.origin = origin;
     }
 
+    OutboxRecord toRecord(byte[] payload) {
+        return new OutboxRecord(id.incarnation(), id.sequence(), route, timeBoundMillis, payload);
+    }
+
     /** Returns whether the entry was read from the log or copied from a peer's. */
     public boolean isRecovered() {
         return origin == Origin.RECOVERED;

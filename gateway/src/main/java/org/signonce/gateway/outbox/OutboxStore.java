@@ -1,6 +1,7 @@
 package org.signonce.gateway.outbox;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.disk.StorageScrubber;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.RepairableLog;
 
@@ -63,6 +65,8 @@ final class OutboxStore {
     /** The position of each payload that is being read, which no checkpoint may pass. */
     private final List<Long> readPositions = new ArrayList<>();
 
+    private final Map<Long, Long> repairMillisByPosition = new HashMap<>();
+
     /** No spilled record is older than this entry. Null unless a record is spilled. */
     private @Nullable OutboxEntry spillBoundary;
 
@@ -76,6 +80,9 @@ final class OutboxStore {
     private long cachedBytes;
     private long indexedBytes;
     private long checkpointPosition;
+
+    /** Recovery may have missed a damaged {@link OutboxLogEntry.Discard} of any record before this position. */
+    private long uncertainEndPosition;
 
     /** The position after the newest {@link OutboxLogEntry.Addition}. */
     private long recordEndPosition;
@@ -134,6 +141,7 @@ final class OutboxStore {
             }
         });
         if (intactEndPosition[0] < log.getDurablePosition()) {
+            uncertainEndPosition = log.getDurablePosition();
             damageListener.accept(intactEndPosition[0]);
         }
         log.deleteBefore(checkpointPosition);
@@ -159,6 +167,10 @@ final class OutboxStore {
             cachedBytes += record.payload().length;
         }
         return entry;
+    }
+
+    boolean mayBeDiscarded(OutboxEntry entry) {
+        return entry.position < uncertainEndPosition;
     }
 
     boolean isIndexed(OutboxEntry entry) {
@@ -269,9 +281,7 @@ final class OutboxStore {
     /** The record keeps its ID, and precedes every checkpoint that passes its old position. */
     private void moveEntry(OutboxEntry entry, byte[] payload) {
         if (entriesByPosition.remove(entry.position, entry)) {
-            var record = new OutboxRecord(
-                    entry.id.incarnation(), entry.id.sequence(), entry.getRoute(), entry.timeBoundMillis, payload);
-            entry.position = appendRecord(record, entry.origin).position;
+            entry.position = appendRecord(entry.toRecord(payload), entry.origin).position;
             movedEndPosition = recordEndPosition;
             entriesByPosition.put(entry.position, entry);
         }
@@ -335,6 +345,30 @@ final class OutboxStore {
             checkpointPosition = position;
             log.append(new OutboxLogEntry.Checkpoint(position).encode(), () -> log.deleteBefore(position));
         }
+    }
+
+    /** Rewrites the cached entries of a segment that is damaged at {@code position}, and reads the others, which drops the damaged ones. */
+    void repairEntries(long position) {
+        long nowMillis = environment.getMonotonicMillis();
+        repairMillisByPosition.values().removeIf(millis -> nowMillis - millis >= StorageScrubber.PASS_DELAY.toMillis());
+        if (repairMillisByPosition.putIfAbsent(position, nowMillis) != null) {
+            return;
+        }
+        if (spilledCount > 0 && position >= spillPosition && position <= lastSpilledPosition) {
+            damageListener.accept(position);
+        }
+        List<RecordLog.Entry> cached = new ArrayList<>();
+        for (OutboxEntry entry : entriesByPosition
+                .subMap(position, Math.max(position, log.getSegmentEnd(position)))
+                .values()) {
+            if (entry.cachedPayload == null) {
+                readPayload(entry, _ -> {}, () -> {});
+            } else {
+                cached.add(new RecordLog.Entry(
+                        entry.position, new OutboxLogEntry.Addition(entry.toRecord(entry.cachedPayload)).encode()));
+            }
+        }
+        log.rewrite(cached, () -> {});
     }
 
     /** Lets a checkpoint delete the segment that holds {@code position}, even if no further record arrives. */

@@ -1,6 +1,7 @@
 package org.signonce.gateway.settlement;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -43,6 +44,9 @@ public final class CertificateSubmitter implements Outbox.Processor {
     private final List<PartitionSubmitter> submitters = new ArrayList<>();
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
 
+    /** Read one at a time, because a takeover may bring any number. */
+    private final ArrayDeque<OutboxEntry> uncheckedEntries = new ArrayDeque<>();
+
     /** {@code ledger} must make one attempt per call. */
     public CertificateSubmitter(
             Environment environment,
@@ -69,18 +73,39 @@ public final class CertificateSubmitter implements Outbox.Processor {
 
     @Override
     public void processEntry(OutboxEntry entry) {
-        if (entry.isRecovered() && recentSpends.hasOverruledSpends()) {
-            outbox.readPayload(entry, bundle -> removeOverruledSpends(entry, bundle), () -> {});
+        if ((entry.isRecovered() && recentSpends.hasOverruledSpends()) || outbox.mayBeDiscarded(entry)) {
+            uncheckedEntries.addLast(entry);
+            if (uncheckedEntries.size() == 1) {
+                checkFirstEntry();
+            }
         } else {
             submitters.get(entry.getRoute()).addEntry(entry);
         }
+    }
+
+    private void checkFirstEntry() {
+        OutboxEntry entry = uncheckedEntries.getFirst();
+        Runnable onChecked = () -> {
+            uncheckedEntries.removeFirst();
+            if (!uncheckedEntries.isEmpty()) {
+                checkFirstEntry();
+            }
+        };
+        outbox.readPayload(
+                entry,
+                bundle -> {
+                    removeOverruledSpends(entry, bundle);
+                    onChecked.run();
+                },
+                onChecked);
     }
 
     /** A crash can leave a record in the log that no peer has confirmed, and so a spend that was never accepted. */
     private void removeOverruledSpends(OutboxEntry entry, byte[] bundle) {
         List<Certificate> certificates = new ArrayList<>(
                 CertificateBundle.CODEC.decode(networkId, bundle).certificates());
-        if (certificates.removeIf(certificate -> recentSpends.isOverruled(certificate.spend()))) {
+        if (certificates.removeIf(certificate -> recentSpends.isOverruled(certificate.spend())
+                || (outbox.mayBeDiscarded(entry) && recentSpends.isAssignedToAnotherSpend(certificate.spend())))) {
             outbox.replaceEntry(entry, new CertificateBundle(certificates).encode());
         } else {
             submitters.get(entry.getRoute()).addEntry(entry);
