@@ -14,6 +14,8 @@ The first attempt excluded such locks from every move. Another tester (a model) 
 A tester (a model) also found that a Java wallet renewed such locks after a restore from its key. It now takes a reclaim that it finds queued for the user's, as TypeScript does. If maintenance had queued it, that money
 returns to the account too.
 
+In TypeScript, `reclaim` skipped a top-up of the open batch, which the same tester found by reading. The next synchronization now queues it.
+
 **Cost.** Merged coins can return earlier than their own lock would have. If the wallet goes off between a move and its reclaim, it queues the reclaim when it is next online.
 
 **Tests.** `WalletLifeCycleTest.maintenanceDoesNotUndoAReclaim`, `restoredWalletDoesNotUndoAReclaim` and `paysItsBalanceFromMoreReclaimedLocksThanOneSpendTakes`, `wallet-lifecycle.test.ts`.

@@ -111,6 +111,7 @@ export class LockFunder {
     await state.write([
       ...[...state.relocks.entries.keys()].map((lockId) => state.relocks.delete(lockId)),
       ...[...listMoveTargets(network.networkId, state)].map(([lockId]) => state.withdrawals.set(lockId, true)),
+      ...[...state.locks.entries].flatMap(([lockId, { proof }]) => (proof ? [] : state.withdrawals.set(lockId, true))),
     ]);
     return this.queueReclaims([...state.locks.entries.keys()]);
   }

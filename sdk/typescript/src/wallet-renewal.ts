@@ -17,6 +17,12 @@ export function isDueForRenewal(context: WalletContext, { fallbackTimeMillis }: 
   return fallbackTimeMillis - context.computeMinFallbackTime() <= (lockLifetimeMillis - acceptMarginMillis) / 4n;
 }
 
+/** Returns whether a lock expires before another renewal step could be confirmed. */
+function isLastRenewalStep(context: WalletContext, { fallbackTimeMillis }: LockTerms): boolean {
+  const { batchIntervalMillis, confirmationDepth } = context.network;
+  return fallbackTimeMillis - context.computeMinFallbackTime() <= (confirmationDepth + 2n) * batchIntervalMillis;
+}
+
 /** Returns the IDs of the locks whose reclaim is queued. */
 export function listQueuedLockIds(networkId: Hex, statuses: readonly LockStatus[]): Hex[] {
   return statuses.filter(({ state }) => state === "reclaim_queued").map(({ lock }) => computeLockId(networkId, lock));
@@ -31,7 +37,8 @@ function listUnprovenOwnLocks({ history, locks }: WalletState): Lock[] {
 
 /**
  * Moves coins into a new lock if their lock is due for renewal, if their committee is closed or compromised, or if they
- * are in too many locks or committees for one spend. Moving coins cannot pay, so at most half of the funds move at once.
+ * are in too many locks or committees for one spend. Moving coins cannot pay, so at most half of the funds move at once,
+ * unless a lock is about to expire.
  * A lock that the user has reclaimed is not renewed, and moves only with other reclaimed ones, under their earliest fallback time.
  * Returns whether the ledger has such a new lock, whose reclaim is not queued yet.
  */
@@ -66,7 +73,11 @@ export async function renewLocks(
     const groups = [listRanges().filter((range) => !isWithdrawn(range)), listRanges().filter(isWithdrawn)];
     const [renewed = [], withdrawn = []] = listMovingRanges(groups, shouldMove);
     const budget = (sumRanges(listRanges()) - movingAmount + 1n) / 2n;
-    return [...planSpends(renewed, budget), ...planSpends(withdrawn, budget - sumRanges(renewed))];
+    const isUrgent = renewed.some(({ provenLock }) => isLastRenewalStep(context, provenLock.lock.terms));
+    return [
+      ...planSpends(renewed, isUrgent ? sumRanges(renewed) : budget),
+      ...planSpends(withdrawn, budget - sumRanges(renewed)),
+    ];
   };
   const target = await committees.findCommittee(
     owner,

@@ -3,11 +3,18 @@ import { type TestContext, test } from "node:test";
 import { decode } from "../src/codec.js";
 import { generateHex } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
-import { type LockStatus, MAX_KNOWN_LOCKS, MAX_NEW_LOCKS, signedOperationCodec } from "../src/ledger.js";
+import {
+  type LockStatus,
+  MAX_KNOWN_LOCKS,
+  MAX_NEW_LOCKS,
+  type SignedOperation,
+  signedOperationCodec,
+} from "../src/ledger.js";
 import { computeLockId, sumAmounts } from "../src/objects.js";
 import { WebCryptoSigner } from "../src/signer.js";
 import { verifyPayment } from "../src/verifier.js";
 import { Wallet } from "../src/wallet.js";
+import { computeFundedLock } from "../src/wallet-requests.js";
 import { createDirectory } from "./fixtures.js";
 import {
   createInvoice,
@@ -240,4 +247,31 @@ test("each call to an operator names its revoked certificates, also after a rest
     endpoints.map(({ revokedNames }) => revokedNames),
     [["node-0"], ["node-0"]],
   );
+});
+
+test("a reclaim covers a top-up that the ledger does not list yet", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context);
+  await wallet.fund(300n);
+  await wallet.reclaim();
+  const listOperations = () =>
+    transport
+      .getCalls(SUBMIT_OPERATIONS)
+      .map(({ request }) => decode(signedOperationCodec, (request as Uint8Array).subarray(1)));
+  const { terms, fundingId } = computeFundedLock(NETWORK.networkId, listOperations()[0] as SignedOperation);
+  statuses.push(createLockStatus(wallet.publicKey, 300n, terms, fundingId));
+  await wallet.synchronize();
+
+  assert.deepEqual(
+    listOperations().map(({ body }) => body.operation.kind),
+    ["fund", "reclaim"],
+  );
+});
+
+test("one synchronization renews all of a lock that is about to expire", async (context) => {
+  const { wallet, transport, statuses } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  transport.sealBatches((NETWORK.lockLifetimeMillis - NETWORK.acceptMarginMillis) / NETWORK.batchIntervalMillis - 4n);
+  await wallet.synchronize();
+
+  assert.equal(statuses[0]?.spentAmount, 1_000n);
 });
