@@ -38,7 +38,6 @@ const MAX_REQUEST_TIMEOUT_MILLIS = 60_000;
 const ATTEMPT_TIMEOUT_MILLIS = 5_000;
 const RELEASE_TIMEOUT_MILLIS = 6_000;
 export const MAX_RELEASE_ORDERS = 32;
-const ACCEPTANCE_VALIDITY_MILLIS = 1_000;
 const PROBE_TIMEOUT_MILLIS = 10_000;
 /** The gateway's timeout is shorter by this much, so that its answer to a late payment does not count as silence. */
 const REPLY_MARGIN_MILLIS = 10;
@@ -185,7 +184,7 @@ export class GatewayClient {
   readonly #throttle = new TapThrottle();
   readonly #failedReleaseGateways: Endpoint[] = [];
   #lastLatencyMillis = 0;
-  #acceptanceExpiryMillis = Number.NEGATIVE_INFINITY;
+  #isLastPaymentAccepted = false;
   #lastSpend: Spend | undefined;
 
   constructor(
@@ -203,7 +202,7 @@ export class GatewayClient {
   /** Decides whether to take one more tap: not while no gateway answers, and in an overload only the advised share. */
   tryAdmitTap(): boolean {
     // Slow gateways whose hedges overtake each other can all count as silent, although they accept every payment.
-    const isAccepting = performance.now() < this.#acceptanceExpiryMillis && !this.#throttle.needsAdvice;
+    const isAccepting = this.#isLastPaymentAccepted && !this.#throttle.needsAdvice;
     if (!this.router.hasUsableGateway() && !isAccepting) return false;
     if (this.#throttle.tryAdmit()) return true;
     if (this.#lastSpend !== undefined && this.#throttle.tryBeginRenewal()) {
@@ -237,6 +236,7 @@ export class GatewayClient {
         if (canDetectSilence)
           for (const gateway of silentGateways) this.router.recordSilence(gateway, silenceStartMillis);
         result = outcome.kind === "refused" && !isTap && askedGateways.length > 1 ? { kind: "pending" } : outcome;
+        this.#isLastPaymentAccepted = outcome.kind === "accepted";
         resolve(result);
       };
       const finishAtDeadline = () => finishPayment({ kind: "timed_out" }, askedGateways);
@@ -349,9 +349,11 @@ export class GatewayClient {
     if (hasCode(outcome, "unavailable", "no_time_bound")) {
       this.router.recordUnavailable(gateway);
     } else if (deadline.remainingMillis > 0) {
-      if (outcome.kind === "accepted") this.#acceptanceExpiryMillis = performance.now() + ACCEPTANCE_VALIDITY_MILLIS;
       // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times out.
       this.#lastLatencyMillis = isTimeout(outcome) ? this.#lastLatencyMillis / 2 : latencyMillis;
+      // A refusal is fast. As a latency, it would hedge each payment that an overloaded gateway admits.
+      if (hasCode(outcome, "overloaded") && this.#throttle.needsAdvice)
+        this.#lastLatencyMillis += deadline.remainingMillis;
     }
     if (isTimeout(outcome) || hasCode(outcome, "overloaded")) this.#throttle.recordOverload();
   }

@@ -223,6 +223,37 @@ test("paused gateways get one hedge per tap, and the terminal has no capacity un
   await waitUntil(() => terminal.hasCapacity());
 });
 
+test("after an acceptance, taps are admitted however long the probes are unanswered", async (context) => {
+  let isPaused = true;
+  const handlePayment = () => (isPaused ? new Promise(() => {}) : [ACCEPTED]);
+  const handlers = { [SUBMIT]: handlePayment, [PROBE]: () => new Promise(() => {}) };
+  const { terminal } = await openTerminal(context, handlers, createDirectory(), 1);
+  let nowMillis = performance.now();
+  context.mock.method(performance, "now", () => nowMillis);
+  while (terminal.hasCapacity()) await submitTap(terminal, { timeoutMillis: 200 });
+  isPaused = false;
+  assert.equal((await submitTap(terminal, { timeoutMillis: 10_000 })).kind, "accepted");
+
+  nowMillis += 10_000;
+
+  assert.ok(terminal.hasCapacity());
+});
+
+test("a tap after repeated refusals for overload is not hedged", async (context) => {
+  const replies = [() => OVERLOADED, () => sleep(200, ACCEPTED)];
+  const handlers = {
+    [SUBMIT]: () => [OVERLOADED],
+    [SUBMIT_WITH_ADVICE]: async () => ({ outcomes: [(await replies.shift()?.()) ?? ACCEPTED], admitPercent: 100 }),
+  };
+  const { terminal, transport } = await openTerminal(context, handlers, createDirectory(), 1);
+  const nowMillis = performance.now();
+  context.mock.method(performance, "now", () => nowMillis);
+
+  for (let count = 0; count < 3; count++) await submitTap(terminal, { timeoutMillis: 10_000 });
+
+  assert.equal(transport.getCalls(SUBMIT_WITH_ADVICE).length, 2);
+});
+
 test("a gateway at which every payment times out neither ends hedging nor throttles taps", async (context) => {
   let nowMillis = 0;
   context.mock.method(performance, "now", () => nowMillis);

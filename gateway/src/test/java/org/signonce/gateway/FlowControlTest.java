@@ -53,9 +53,7 @@ class FlowControlTest {
         Interval recovered = fleet.runLoad(NORMAL_LOAD, 2);
         fleet.runLoad(0, 1);
 
-        expectFailure(
-                "recovery from a pause takes over 2 s",
-                () -> assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99));
+        assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
     }
 
     @Test

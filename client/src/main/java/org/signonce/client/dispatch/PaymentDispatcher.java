@@ -31,7 +31,6 @@ public final class PaymentDispatcher {
 
     private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(600);
     private static final int RENEWALS_PER_TAP = 4;
-    private static final long ACCEPTANCE_VALIDITY_MILLIS = 1_000;
 
     private final Environment environment;
     private final GatewayRouter router;
@@ -41,7 +40,7 @@ public final class PaymentDispatcher {
     private final SequencedMap<GatewayLink, Call> unsentCalls = new LinkedHashMap<>();
     private long lastLatencyMillis;
     private long lastPartitionKey;
-    private long acceptanceExpiryMillis = Long.MIN_VALUE;
+    private boolean isLastPaymentAccepted;
     private int remainingRenewalCount;
 
     /** One payment in flight. */
@@ -89,7 +88,7 @@ public final class PaymentDispatcher {
     /** Decides whether to take one more tap: not while no gateway answers, and in an overload only the advised share. */
     public boolean tryAdmitTap() {
         // Slow gateways whose hedges overtake each other can all count as silent, although they accept every payment.
-        boolean isAccepting = environment.getMonotonicMillis() < acceptanceExpiryMillis && !throttle.needsAdvice();
+        boolean isAccepting = isLastPaymentAccepted && !throttle.needsAdvice();
         if (!router.hasUsableGateway() && !isAccepting) {
             return false;
         }
@@ -122,7 +121,10 @@ public final class PaymentDispatcher {
      * monotonic clock, is discarded.
      */
     public Dispatch dispatch(PaymentRequest request, long deadlineMillis, Consumer<PaymentOutcome> callback) {
-        Dispatch dispatch = new Dispatch(request, environment.getMonotonicMillis(), deadlineMillis, callback);
+        Dispatch dispatch = new Dispatch(request, environment.getMonotonicMillis(), deadlineMillis, outcome -> {
+            isLastPaymentAccepted = outcome.isAccepted();
+            callback.accept(outcome);
+        });
         lastPartitionKey = request.payment().spend().partitionKey();
         queueAttempt(dispatch);
         return dispatch;
@@ -257,6 +259,10 @@ public final class PaymentDispatcher {
                 // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times
                 // out.
                 lastLatencyMillis = isTimeout ? lastLatencyMillis / 2 : nowMillis - sentMillis;
+                if (refusal == RefusalCode.OVERLOADED && throttle.needsAdvice()) {
+                    // A refusal is fast. As a latency, it would hedge each payment that an overloaded gateway admits.
+                    lastLatencyMillis = dispatch.deadlineMillis - dispatch.startMillis;
+                }
             }
             if (isTimeout && dispatch.isAccepted && link.endpoint.equals(dispatch.gateways.getFirst())) {
                 // Another gateway had capacity, so the advice of this one concerns only its own fault.
@@ -270,9 +276,6 @@ public final class PaymentDispatcher {
             if (isLate) {
                 finishAtDeadline(dispatch);
             } else if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
-                if (outcome.isAccepted()) {
-                    acceptanceExpiryMillis = nowMillis + ACCEPTANCE_VALIDITY_MILLIS;
-                }
                 recordSilence(dispatch, dispatch.gateways.indexOf(link.endpoint));
                 dispatch.finish(outcome);
             } else {

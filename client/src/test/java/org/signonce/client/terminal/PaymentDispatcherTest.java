@@ -112,6 +112,35 @@ class PaymentDispatcherTest {
         assertThat(dispatcher.tryAdmitTap()).isTrue();
     }
 
+    @Test
+    void admitsTapsUntilOneFailsHoweverLongTheProbesAreUnanswered() {
+        delayAllGateways(9_000);
+        dispatchPayment();
+        fixture.runMillis(4_500);
+        delayAllGateways(0);
+        dispatchPayment();
+
+        fixture.runMillis(1_500);
+        assertThat(dispatcher.tryAdmitTap()).isTrue();
+
+        delayAllGateways(9_000);
+        dispatchPayment();
+        assertThat(dispatcher.tryAdmitTap()).isFalse();
+    }
+
+    @Test
+    void doesNotHedgeAfterRepeatedRefusalsForOverload() {
+        gateways.paymentOutcome = OVERLOADED;
+        dispatchPayment();
+        dispatchPayment();
+        gateways.paymentOutcome = PaymentOutcome.ACCEPTED;
+        gateways.submissions.clear();
+        delayAllGateways(180);
+
+        assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(gateways.submissions).hasSize(1);
+    }
+
     private long countAdmittedOfThousand() {
         return IntStream.range(0, 1_000).filter(_ -> dispatcher.tryAdmitTap()).count();
     }

@@ -23,6 +23,12 @@ public final class AdmissionControl {
     /** The same just after a refusal, so that a standing queue leaves a payment most of its time. */
     private static final double OVERLOADED_WAIT_SHARE = 0.17;
 
+    /** The same during a recovery. A payment waits in the event loop at each step, and would otherwise time out. */
+    private static final double RECOVERY_WAIT_SHARE = 0.07;
+
+    /** Bounds the share of the time in which repeated stalls hold back reversals and apply the shortest wait. */
+    private static final long MIN_RECOVERY_GAP_MILLIS = 10_000;
+
     /** Other work yields once the mean of that wait exceeds this share of the deadline, before any payment fails. */
     private static final double CONGESTED_WAIT_SHARE = 0.05;
 
@@ -48,6 +54,7 @@ public final class AdmissionControl {
     private long queuedUntilMillis = Long.MIN_VALUE;
     private long yieldingUntilMillis = Long.MIN_VALUE;
     private long refusingUntilMillis = Long.MIN_VALUE;
+    private long recoveringUntilMillis = Long.MIN_VALUE;
 
     /**
      * The capacity of one admitted payment.
@@ -75,6 +82,11 @@ public final class AdmissionControl {
         return environment.getMonotonicMillis() < Math.min(queuedUntilMillis, yieldingUntilMillis)
                 || loadsByCommittee.values().stream().anyMatch(load -> load.queue.isLimiting())
                 || getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
+    }
+
+    /** Returns whether payments are short of capacity in the first seconds after a backlog, before any advice applies. */
+    public boolean isRecovering() {
+        return environment.getMonotonicMillis() < recoveringUntilMillis && isCongested();
     }
 
     /** Returns whether payments have become slower, which precedes {@link #isCongested}. */
@@ -118,9 +130,11 @@ public final class AdmissionControl {
             }
             queuedUntilMillis = nowMillis + MEMORY_MILLIS;
         }
-        boolean isAdmitted = waitMillis
-                        <= (nowMillis < refusingUntilMillis ? OVERLOADED_WAIT_SHARE : MAX_WAIT_SHARE)
-                                * request.timeoutMillis()
+        if (waitMillis > MAX_WAIT_SHARE * Math.max(config.deadlineMillis(), request.timeoutMillis())
+                && nowMillis > recoveringUntilMillis + MIN_RECOVERY_GAP_MILLIS) {
+            recoveringUntilMillis = nowMillis + LoadAdvisor.RESUMPTION_MILLIS;
+        }
+        boolean isAdmitted = waitMillis <= getMaxWaitShare(nowMillis) * request.timeoutMillis()
                 && (permit.isSuspect
                         ? suspectPayments.tryAcquire(permit, MAX_SUSPECT_PAYMENTS)
                         : otherPayments.tryAcquire(permit, config.maxPaymentsInFlight()));
@@ -129,6 +143,13 @@ public final class AdmissionControl {
             recordOutcome(permit, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED), nowMillis);
         }
         return isAdmitted ? permit : null;
+    }
+
+    private double getMaxWaitShare(long nowMillis) {
+        if (nowMillis >= refusingUntilMillis) {
+            return MAX_WAIT_SHARE;
+        }
+        return nowMillis < recoveringUntilMillis ? RECOVERY_WAIT_SHARE : OVERLOADED_WAIT_SHARE;
     }
 
     /** Queues an attempt, whose committee must be registered. {@code listener} is the same in every call. */

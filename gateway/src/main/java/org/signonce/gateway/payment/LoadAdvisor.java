@@ -29,7 +29,7 @@ final class LoadAdvisor {
      * After a gap, as from a pause of this process, the backlog and the shoppers' retries cause failures for up to this
      * long. Advice would still throttle terminals when they have ended.
      */
-    private static final long RESUMPTION_MILLIS = 2_500;
+    static final long RESUMPTION_MILLIS = 2_500;
 
     /** The highest recent throughput halves in 28 s, so it outlasts a short outage. */
     private static final double PEAK_DECAY = 0.995;

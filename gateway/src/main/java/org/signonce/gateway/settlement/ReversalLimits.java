@@ -21,6 +21,9 @@ final class ReversalLimits {
     /** The time between two batches of a ledger partition. It bounds what a backlog takes from payments. */
     static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
 
+    /** The same while {@link AdmissionControl#isRecovering}, when each failed payment causes a retry and a reversal. */
+    static final Duration RECOVERY_BATCH_INTERVAL = Duration.ofMillis(800);
+
     /** The batch size halves while payments are short of capacity, down to one reversal for this many of them. */
     static final int PAYMENTS_PER_REVERSAL = 32;
 

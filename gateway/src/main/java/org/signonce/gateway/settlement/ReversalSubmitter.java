@@ -197,7 +197,7 @@ final class ReversalSubmitter {
             AdmissionControl admission = dependencies.admission();
             int share = ReversalLimits.computeCongestedShare(admission);
             if (admission.isCongested()) {
-                return Math.max(maxBatchSize / 2, share);
+                return admission.isRecovering() ? share : Math.max(maxBatchSize / 2, share);
             }
             return admission.hasQueueingDelay()
                     ? Math.max(maxBatchSize - maxBatchSize / 4, share)
@@ -221,7 +221,10 @@ final class ReversalSubmitter {
                     () -> signOperations(items),
                     operations -> submitOperations(operations, () -> fetchDetails(items, onAnswered)));
             isScheduled = false;
-            nextBatchMillis = environment.getMonotonicMillis() + ReversalLimits.BATCH_INTERVAL.toMillis();
+            Duration interval = dependencies.admission().isRecovering()
+                    ? ReversalLimits.RECOVERY_BATCH_INTERVAL
+                    : ReversalLimits.BATCH_INTERVAL;
+            nextBatchMillis = environment.getMonotonicMillis() + interval.toMillis();
             scheduleBatch();
         }
     }
