@@ -1,6 +1,6 @@
 // Taps and transfers against a cluster with faults. The process may be killed at any time, and resumes from DIRECTORY.
 // Usage: node load.js prepare|run|finish CLUSTER_DIRECTORY TERMINAL_API_KEY_FILE DIRECTORY
-// Each line of DIRECTORY/events is "EVENT SPEND_HEX". After "finish", every "begun" line has a line with its outcome.
+// Each line of DIRECTORY/events is "EVENT SPEND_HEX TIME_MILLIS". After "finish", every "begun" tap has an outcome.
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
 import { appendFileSync, readFileSync } from "node:fs";
@@ -53,6 +53,7 @@ class RecordingTransport extends TlsTransport {
       const spendId = computeSpendId(network.networkId, spend);
       if (paysOwner(spend) && !readFileSync(eventFile, "utf8").includes(spend.paymentId.nonce))
         recordEvent("pending", spend);
+      if (!transfersById.has(spendId)) recordEvent("sent", spend);
       transfersById.set(spendId, spend);
     }
     return super.call(endpoint, method, request, timeoutMillis);
@@ -60,7 +61,7 @@ class RecordingTransport extends TlsTransport {
 }
 
 function recordEvent(event: string, spend: Spend): void {
-  appendFileSync(eventFile, `${event} ${formatHex(encode(spendCodec, spend))}\n`);
+  appendFileSync(eventFile, `${event} ${formatHex(encode(spendCodec, spend))} ${Date.now()}\n`);
 }
 
 function openTerminal(): Promise<Terminal> {
@@ -132,7 +133,11 @@ async function runLoad(): Promise<void> {
 async function finishTaps(): Promise<void> {
   const terminal = await openTerminal();
   await terminal.awaitReversals(TIMEOUT_MILLIS);
-  const lastEntries = new Map(readEvents().map((entry) => [entry.spendHex, entry]));
+  const lastEntries = new Map(
+    readEvents()
+      .filter(({ event }) => event !== "sent")
+      .map((entry) => [entry.spendHex, entry]),
+  );
   for (const { event, spendHex, spend } of lastEntries.values()) {
     if (spend.payee.kind !== "account") continue;
     const state = (await terminal.getTap(spend.paymentId))?.state;

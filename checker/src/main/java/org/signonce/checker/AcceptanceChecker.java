@@ -133,7 +133,10 @@ final class AcceptanceChecker {
             return;
         }
         findings.addCount("submissions_after_conviction", 1);
-        long voterMask = history.acceptedVoterMask;
+        // A terminal gets no certificate, so the ledger's stands for it. That of a voided spend may count any vote.
+        long voterMask = history.hasHonestSubmission && history.acceptedTapCount > 0 && !history.isVoided
+                ? history.settlementVoterMask
+                : history.acceptedVoterMask;
         if (history.committee.isQuorum(voterMask) && !history.committee.isQuorum(voterMask & ~convictedMask)) {
             findings.addViolation(
                     Check.CONVICTED_VOTE_ACCEPTED,

@@ -109,6 +109,10 @@ final class BucketHistory {
         history.hasTap = true;
         history.addShownVotes(voterMask, tap.timeMillis());
         findings.addCount("taps", 1);
+        if (tap.sendTimeMillis() > 0) {
+            history.hasHonestSubmission = true;
+            addSubmission(history, tap.sendTimeMillis(), tap.outcome() == TapOutcome.ACCEPTED);
+        }
         if (tap.outcome() != TapOutcome.ACCEPTED) {
             if (sender == SenderKind.HONEST && tap.outcome() != TapOutcome.PENDING) {
                 history.hasFailedHonestTap = true;
@@ -270,6 +274,7 @@ final class BucketHistory {
         history.outcome = settlement.outcome();
         history.settlementHeight = height;
         history.settlementOrder = order;
+        history.settlementVoterMask = settlement.voterMask();
         history.voterMask |= settlement.voterMask();
         if (settlement.outcome() == LedgerEntry.SpendOutcome.RETURNED) {
             SpendFields spend = history.spend;

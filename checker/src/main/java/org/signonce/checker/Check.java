@@ -40,6 +40,7 @@ enum Check {
     PARTIAL_PAYMENT_MISMATCH("bonds"),
     CLAIM_RANK("bonds"),
     CLAIM_SHARE("bonds"),
+    CLAIM_WINDOW("bonds"),
 
     PAYMENT_NOT_RESERVED("reserves"),
     RESERVE_MOVED("reserves"),

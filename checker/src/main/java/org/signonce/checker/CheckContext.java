@@ -28,7 +28,7 @@ record CheckContext(
                 new EvidenceArrivals(),
                 new NetworkEntries(),
                 bonds,
-                new ClaimChecker(bonds, findings),
+                new ClaimChecker(facts, bonds, findings),
                 new PolicyChecker(facts, committees, bonds, findings),
                 new AcquirerChecker(facts, findings),
                 ledger,
@@ -45,7 +45,7 @@ record CheckContext(
             bonds.applyEntry(entry, height);
             policy.applyEntry(entry, height);
         });
-        claims.finishPayout();
+        claims.finishReplay(ledger.getLastHeight());
         acquirers.replayChanges();
         deadlines.computeDeadlines();
     }

@@ -8,15 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.signonce.checker.history.NetworkFacts;
 import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.LedgerEntry;
+import org.signonce.checker.wire.LedgerEntry.BondCredit;
 import org.signonce.checker.wire.LedgerEntry.Claim;
 import org.signonce.checker.wire.LedgerEntry.ClaimCancellation;
 import org.signonce.checker.wire.LedgerEntry.ClaimPayment;
 import org.signonce.checker.wire.LedgerEntry.ClaimPromotion;
 import org.signonce.checker.wire.LedgerEntry.PartialPayment;
 
-/** Replays the claims against bonds, and checks the rank and the shares of their payments. Read-only after the replay. */
+/** Replays the claims against bonds, and checks the time, the rank and the shares of their payments. Read-only after the replay. */
 final class ClaimChecker {
     /** What the ledger recorded about one spend that overlaps settled coins. */
     static final class ClaimState {
@@ -40,21 +42,33 @@ final class ClaimChecker {
     /** The consecutive payments from one bond, with what each claim is still expected to receive in them. */
     private record Payout(Bytes32 operator, long height, Map<Bytes32, Long> expectedAmounts) {}
 
+    private final long windowBatchCount;
     private final BondChecker bonds;
     private final Findings findings;
     private final Map<Bytes32, ClaimState> claims = new HashMap<>();
+
+    /** By operator, the batch in which its open claim window ends. */
+    private final Map<Bytes32, Long> windowEndHeights = new HashMap<>();
+
     private @Nullable Payout payout;
 
-    ClaimChecker(BondChecker bonds, Findings findings) {
+    ClaimChecker(NetworkFacts facts, BondChecker bonds, Findings findings) {
+        this.windowBatchCount = Math.ceilDiv(facts.claimWindowMillis(), facts.batchIntervalMillis());
         this.bonds = bonds;
         this.findings = findings;
     }
 
     void applyEntry(LedgerEntry entry, long height) {
+        // A bond pays after the operations of a batch and before its credits.
+        boolean isCredit = entry instanceof Claim
+                || entry instanceof ClaimPromotion
+                || entry instanceof ClaimCancellation
+                || entry instanceof BondCredit;
+        closeWindows(isCredit ? height : height - 1);
         switch (entry) {
             case PartialPayment payment ->
                 getOrCreateState(payment.spendId()).partialPayments.add(payment);
-            case Claim claim -> addClaim(claim);
+            case Claim claim -> addClaim(claim, height);
             case ClaimPromotion promotion -> getOrCreateState(promotion.spendId()).isPriority = true;
             case ClaimCancellation cancellation -> getOrCreateState(cancellation.spendId()).isCancelled = true;
             case ClaimPayment payment -> addPayment(payment, height);
@@ -62,8 +76,13 @@ final class ClaimChecker {
         }
     }
 
+    void finishReplay(long lastHeight) {
+        finishPayout();
+        closeWindows(lastHeight);
+    }
+
     /** Checks the payout whose last payment has been applied. */
-    void finishPayout() {
+    private void finishPayout() {
         if (payout == null) {
             return;
         }
@@ -99,7 +118,7 @@ final class ClaimChecker {
                 .sum();
     }
 
-    private void addClaim(Claim claim) {
+    private void addClaim(Claim claim, long height) {
         ClaimState state = getOrCreateState(claim.spendId());
         if (state.claim != null) {
             findings.addViolation(Check.CLAIM_MISMATCH, "spend %s is claimed twice", claim.spendId());
@@ -107,6 +126,24 @@ final class ClaimChecker {
         state.claim = claim;
         state.pendingOperators.addAll(claim.operators());
         state.isPriority |= claim.isPriority();
+        if (windowBatchCount > 0) {
+            claim.operators().forEach(operator -> windowEndHeights.putIfAbsent(operator, height + windowBatchCount));
+        }
+    }
+
+    /** Checks that the bonds whose windows have ended by batch {@code height} without a payment owed nothing. */
+    private void closeWindows(long height) {
+        Map.copyOf(windowEndHeights).forEach((operator, endHeight) -> {
+            if (endHeight <= height
+                    && beginPayout(operator, endHeight).expectedAmounts().values().stream()
+                            .anyMatch(amount -> amount > 0)) {
+                findings.addViolation(
+                        Check.CLAIM_WINDOW,
+                        "the bond of operator %s paid nothing in batch %d, which ends its claim window",
+                        operator,
+                        endHeight);
+            }
+        });
     }
 
     private void addPayment(ClaimPayment payment, long height) {
@@ -132,11 +169,25 @@ final class ClaimChecker {
             return payout;
         }
         finishPayout();
+        findings.addCount("max_claim_payout_height", height);
+        payout = beginPayout(operator, height);
+        return payout;
+    }
+
+    /** Ends the claim window of {@code operator}, and computes the shares of its claims. */
+    private Payout beginPayout(Bytes32 operator, long height) {
+        Long endHeight = windowEndHeights.remove(operator);
+        if (windowBatchCount > 0 && (endHeight == null || endHeight != height)) {
+            findings.addViolation(
+                    Check.CLAIM_WINDOW,
+                    "the bond of operator %s paid in batch %d, but its claim window %s",
+                    operator,
+                    height,
+                    endHeight == null ? "is not open" : "ends in batch " + endHeight);
+        }
         Payout created = new Payout(operator, height, new HashMap<>());
         long remainingAmount = addShares(created, /* isPriority= */ true, bonds.getAmount(operator, height));
         addShares(created, /* isPriority= */ false, remainingAmount);
-        findings.addCount("max_claim_payout_height", height);
-        payout = created;
         return created;
     }
 

@@ -14,6 +14,9 @@ final class SpendEvents {
     /** A client showed the spend to a terminal, whatever the outcome. */
     boolean hasTap;
 
+    /** An honest shopper's tap has a send time. Only gateways have collected its votes. */
+    boolean hasHonestSubmission;
+
     int acceptedTapCount;
 
     /** When a terminal accepted an honest shopper's tap, or 0 if unknown. */
@@ -53,6 +56,7 @@ final class SpendEvents {
 
     long settlementHeight = -1;
     long settlementOrder;
+    long settlementVoterMask;
     /** What the locks paid of a claimed spend. */
     long partlyPaidAmount;
 

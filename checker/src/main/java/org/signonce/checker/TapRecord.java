@@ -4,8 +4,9 @@ import java.nio.ByteBuffer;
 import org.signonce.checker.history.SenderKind;
 import org.signonce.checker.history.TapOutcome;
 
-/** The fields of a tap record that follow its spend. */
-record TapRecord(long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMillis) {
+/** The fields of a tap record that follow its spend. {@code sendTimeMillis} is 0 if unknown, as in histories of 0.3.0. */
+record TapRecord(
+        long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMillis, long sendTimeMillis) {
     private static final SenderKind[] SENDER_KINDS = SenderKind.values();
     private static final TapOutcome[] TAP_OUTCOMES = TapOutcome.values();
 
@@ -15,6 +16,7 @@ record TapRecord(long price, SenderKind sender, TapOutcome outcome, long voterMa
                 SENDER_KINDS[fields.get()],
                 TAP_OUTCOMES[fields.get()],
                 fields.getLong(),
-                fields.getLong());
+                fields.getLong(),
+                fields.hasRemaining() ? fields.getLong() : 0);
     }
 }

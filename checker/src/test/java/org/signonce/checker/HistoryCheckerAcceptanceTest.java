@@ -48,6 +48,16 @@ class HistoryCheckerAcceptanceTest extends HistoryMutation {
             expectViolations(Check.SETTLED_COINS_ACCEPTED);
         }
 
+        @ParameterizedTest
+        @CsvSource({"15000, true", "14999, false"})
+        void reportsAnHonestTapByItsSendTime(long sendTimeMillis, boolean isViolation) throws Exception {
+            history.writer.recordHonestTap(
+                    conflicting.bytes(), conflicting.amount(), TapOutcome.ACCEPTED, sendTimeMillis, 16_000);
+            history.settleSpend(conflicting, CLAIMED, SECOND_QUORUM);
+
+            expectViolationIf(isViolation, Check.SETTLED_COINS_ACCEPTED);
+        }
+
         @Test
         void allowsAnEarlierAcceptanceAndItsRetry() throws Exception {
             acceptConflictingSpend(14_999);
@@ -98,6 +108,15 @@ class HistoryCheckerAcceptanceTest extends HistoryMutation {
         }
 
         @Test
+        void reportsTheAcceptanceOfALaterHonestTap() throws Exception {
+            history.writer.recordHonestTap(next.bytes(), next.amount(), TapOutcome.ACCEPTED, 1_000, 1_100);
+
+            assertThat(history.check().violations())
+                    .extracting(Violation::code)
+                    .contains(Check.REVERSED_SPEND_ACCEPTED.getCode());
+        }
+
+        @Test
         void allowsTheAcceptanceOfAnEarlierSubmission() throws Exception {
             history.writer.recordSubmission(next.bytes(), 999, true);
             history.writer.recordSubmission(next.bytes(), 1_000, false);
@@ -137,6 +156,17 @@ class HistoryCheckerAcceptanceTest extends HistoryMutation {
         history.writer.recordTap(
                 next.bytes(), next.amount(), SenderKind.CHEATING, TapOutcome.ACCEPTED, voterMask, sendTimeMillis);
         history.settleSpend(next, SETTLED, voterMask);
+        expectViolationIf(isViolation, Check.CONVICTED_VOTE_ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11000, 7, true", "10999, 7, false", "11000, 11, false"})
+    void reportsAnHonestTapThatSettledWithAConvictedVote(long sendTimeMillis, long voterMask, boolean isViolation)
+            throws Exception {
+        history.writer.recordGatewayConviction(getOperatorKey(2), 10_000);
+        history.writer.recordHonestTap(next.bytes(), next.amount(), TapOutcome.ACCEPTED, sendTimeMillis, 12_000);
+        history.settleSpend(next, SETTLED, voterMask);
+
         expectViolationIf(isViolation, Check.CONVICTED_VOTE_ACCEPTED);
     }
 }

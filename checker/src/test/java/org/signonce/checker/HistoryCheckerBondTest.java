@@ -165,6 +165,32 @@ class HistoryCheckerBondTest extends HistoryMutation {
                     .containsEntry("accepted_unpaid_value", 30 - merchantShare);
         }
 
+        /** The first claim is in batch 4, so the window ends in batch 8. */
+        @ParameterizedTest
+        @CsvSource({"7, true", "8, false"})
+        void reportsAPayoutBeforeTheEndOfTheClaimWindow(long height, boolean isViolation) throws Exception {
+            sealWithClaimWindowUntilOpen(height);
+            payClaim(accepted, history.merchant, 30);
+            payClaim(firstOwn, bondPayer, 35);
+            payClaim(secondOwn, bondPayer, 25);
+
+            expectViolationIf(isViolation, Check.CLAIM_WINDOW);
+        }
+
+        @ParameterizedTest
+        @CsvSource({"7, false", "8, true"})
+        void reportsAClaimWindowThatEndsWithoutAPayout(long lastHeight, boolean isViolation) throws Exception {
+            sealWithClaimWindowUntilOpen(lastHeight);
+
+            expectViolationIf(isViolation, Check.CLAIM_WINDOW);
+        }
+
+        private void sealWithClaimWindowUntilOpen(long height) throws Exception {
+            history.claimWindowMillis = 3 * TestLedger.INTERVAL_MILLIS + 1;
+            history.ledger.addEntry(44, accepted.id());
+            history.sealUntilOpen(height);
+        }
+
         @Test
         void reportsAnAcceptedPaymentWhoseClaimHasNoPriority() throws Exception {
             expectViolations(Check.CLAIM_RANK);

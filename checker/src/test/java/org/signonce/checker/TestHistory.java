@@ -45,6 +45,7 @@ final class TestHistory {
     final List<TestKey> operators = Stream.generate(this::createKey).limit(5).toList();
     int confirmationDepth = 1;
     int fundingCreditTag = 33;
+    long claimWindowMillis;
 
     TestHistory(Path directory) throws IOException, GeneralSecurityException {
         this.directory = directory;
@@ -63,6 +64,7 @@ final class TestHistory {
                         (confirmationDepth + 1) * TestLedger.INTERVAL_MILLIS,
                         ledger.rulesHeight,
                         WINDOW_BATCHES * TestLedger.INTERVAL_MILLIS,
+                        claimWindowMillis,
                         1,
                         List.of(new NetworkFacts.CommitteeFacts(0, 3, operatorKeys)))
                 .writeTo(directory);

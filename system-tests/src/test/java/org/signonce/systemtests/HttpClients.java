@@ -15,7 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.signonce.checker.history.HistoryWriter;
-import org.signonce.checker.history.SenderKind;
 import org.signonce.checker.history.TapOutcome;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.TokenFiles;
@@ -141,15 +140,15 @@ final class HttpClients implements Scenario {
         void runTaps() throws Exception {
             for (int tapCount = 0; tapCount < MIN_TAPS_PER_TERMINAL || !isStopping; tapCount++) {
                 Payment payment = signPayment(random.nextLong(100, 900));
+                long sendTimeMillis = System.currentTimeMillis();
                 String id = submitUntilTimeout(payment, drawTimeoutMillis());
                 TapOutcome outcome = id.isEmpty() ? TapOutcome.TIMED_OUT : TapOutcome.ACCEPTED;
                 context.getCounters().increment(id.isEmpty() ? "http.failed" : "http.accepted");
-                history.recordTap(
+                history.recordHonestTap(
                         payment.spend().encode(),
                         payment.spend().amount(),
-                        SenderKind.HONEST,
                         outcome,
-                        0,
+                        sendTimeMillis,
                         System.currentTimeMillis());
                 if (id.isEmpty()) {
                     followUps.add(context.startTask(() -> reversePayment(payment)));

@@ -6,12 +6,13 @@ import static org.signonce.systemtests.Processes.runProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.signonce.checker.history.HistoryWriter;
-import org.signonce.checker.history.SenderKind;
 import org.signonce.checker.history.TapOutcome;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.Codec;
@@ -26,12 +27,13 @@ final class TypeScriptClients implements Scenario {
     private static final int MIN_KILL_COUNT = 2;
 
     private final CountDownLatch stopRequested = new CountDownLatch(1);
+    private final Map<Spend, Long> sendTimesMillis = new HashMap<>();
     private RunContext context;
     private Path sdkDirectory;
     private Path directory;
     private RunContext.RunningTask load;
 
-    private record Event(String name, Spend spend) {}
+    private record Event(String name, Spend spend, long timeMillis) {}
 
     @Override
     public void configureCluster(RunContext runContext) throws Exception {
@@ -72,22 +74,27 @@ final class TypeScriptClients implements Scenario {
     }
 
     private Event parseEvent(String line) {
-        String[] fields = line.split(" ", 2);
+        String[] fields = line.split(" ", 3);
         Spend spend = Codec.of(Spend::readFrom)
                 .decode(
                         context.getDirectory().parameters().networkId(),
                         HexFormat.of().parseHex(fields[1]));
-        return new Event(fields[0], spend);
+        return new Event(fields[0], spend, Long.parseLong(fields[2]));
     }
 
     private void recordEvent(HistoryWriter history, Event event) {
         context.getCounters().increment("typescript." + event.name);
         switch (event.name) {
-            case "begun" -> {}
-            case "reversed" -> history.recordReversalReceipt(event.spend.encode(), 0);
+            case "begun", "sent" -> sendTimesMillis.putIfAbsent(event.spend, event.timeMillis);
+            case "reversed" -> history.recordReversalReceipt(event.spend.encode(), event.timeMillis);
             default -> {
                 TapOutcome outcome = TapOutcome.valueOf(event.name.toUpperCase(Locale.ROOT));
-                history.recordTap(event.spend.encode(), event.spend.amount(), SenderKind.HONEST, outcome, 0, 0);
+                history.recordHonestTap(
+                        event.spend.encode(),
+                        event.spend.amount(),
+                        outcome,
+                        sendTimesMillis.getOrDefault(event.spend, 0L),
+                        event.timeMillis);
             }
         }
     }

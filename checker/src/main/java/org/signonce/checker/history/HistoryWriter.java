@@ -35,7 +35,19 @@ public final class HistoryWriter implements AutoCloseable {
      */
     public synchronized void recordTap(
             byte[] spend, long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMillis) {
-        beginRecord(RecordType.TAP, 26, spend)
+        beginTap(spend, price, sender, outcome, voterMask, timeMillis).putLong(0);
+    }
+
+    /** Like {@link #recordTap}, for an honest shopper. No gateway received {@code spend} before {@code sendTimeMillis}. */
+    public synchronized void recordHonestTap(
+            byte[] spend, long price, TapOutcome outcome, long sendTimeMillis, long timeMillis) {
+        beginTap(spend, price, SenderKind.HONEST, outcome, 0, timeMillis).putLong(sendTimeMillis);
+    }
+
+    /** The caller appends the send time, or 0 if it is unknown. */
+    private ByteBuffer beginTap(
+            byte[] spend, long price, SenderKind sender, TapOutcome outcome, long voterMask, long timeMillis) {
+        return beginRecord(RecordType.TAP, 34, spend)
                 .putLong(price)
                 .put((byte) sender.ordinal())
                 .put((byte) outcome.ordinal())

@@ -12,6 +12,7 @@ import java.util.List;
  * are the hexadecimal form of their wire encoding.
  *
  * @param rulesHeight the first batch under rules version 2, or 0 if there is none
+ * @param claimWindowMillis the ledger time from the first claim against a bond until it pays, or 0 if unknown
  */
 public record NetworkFacts(
         String networkId,
@@ -22,6 +23,7 @@ public record NetworkFacts(
         @JsonProperty("settlementMarginMs") long settlementMarginMillis,
         long rulesHeight,
         @JsonProperty("reversalWindowMs") long reversalWindowMillis,
+        @JsonProperty("claimWindowMs") long claimWindowMillis,
         int ledgerPartitionCount,
         List<CommitteeFacts> committees) {
     private static final String FILE_NAME = "facts.json";

@@ -170,7 +170,7 @@ public final class BenchRun implements AutoCloseable {
         List<RunContext.Task> drainTasks = createTasks(Scenario::stop);
         drainTasks.add(() -> honestTraffic.drain(DRAIN_TIMEOUT));
         context.runTasks(drainTasks);
-        var ledgerRecorder = new LedgerRecorder(context);
+        var ledgerRecorder = new LedgerRecorder(context, options.existingCluster() == null);
         ledgerRecorder.awaitSettlement(hasFailedTaps());
         context.runTasks(createTasks(Scenario::finish));
         countExitedNodes();

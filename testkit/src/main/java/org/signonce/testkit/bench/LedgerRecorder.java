@@ -42,8 +42,10 @@ final class LedgerRecorder {
     private final BlockingLedgerClient ledger;
     private final NetworkDirectory directory;
     private final List<Integer> partitions;
+    private final boolean isPrivateCluster;
 
-    LedgerRecorder(RunContext context) {
+    LedgerRecorder(RunContext context, boolean isPrivateCluster) {
+        this.isPrivateCluster = isPrivateCluster;
         this.context = context;
         this.ledger = context.getLedger();
         this.directory = context.getDirectory();
@@ -167,6 +169,7 @@ final class LedgerRecorder {
                 parameters.getSettlementMarginMillis(),
                 policy.rulesHeight(),
                 policy.reversalWindowMillis(),
+                computeClaimWindowMillis(),
                 directory.ledgerPartitions().size(),
                 directory.committees().stream()
                         .map(committee -> new NetworkFacts.CommitteeFacts(
@@ -176,6 +179,21 @@ final class LedgerRecorder {
                                         .map(LedgerRecorder::formatHex)
                                         .toList()))
                         .toList());
+    }
+
+    /** Applies the topology's setting, or the default in docs/ledger.md. Returns 0 for a cluster that others configure. */
+    private long computeClaimWindowMillis() {
+        if (!isPrivateCluster) {
+            return 0;
+        }
+        long configuredMillis = Json.getMapper()
+                .valueToTree(context.getWorkload().topology())
+                .at("/settings/ledger/claim_window_millis")
+                .asLong();
+        NetworkParameters parameters = directory.parameters();
+        return configuredMillis > 0
+                ? configuredMillis
+                : Math.ceilDiv(parameters.acceptMarginMillis() * 105, 100) + 2 * parameters.batchIntervalMillis();
     }
 
     private static String formatHex(Encodable value) {

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.checker.history.HistoryWriter;
-import org.signonce.checker.history.SenderKind;
 import org.signonce.checker.history.TapOutcome;
 import org.signonce.client.Invoice;
 import org.signonce.client.terminal.TapResult;
@@ -129,11 +128,12 @@ final class TapDriver implements TerminalListener {
         };
         // A shopper who walks away does not wait for an answer, so the tap is checked but not measured.
         boolean isMeasured = !state.shoppers().drawBoolean(traffic.abortRatio());
+        long sendTimeMillis = environment.getWallMillis();
         Runnable abort = terminal.submitTap(purchase.amount(), wallet, timeout, (payment, result) -> {
             if (isMeasured) {
                 recordResult(scheduledNanos, result.isAccepted(), result.refusal());
             }
-            finishTap(purchase, payment, result);
+            finishTap(purchase, payment, sendTimeMillis, result);
         });
         if (isMeasured) {
             state.recorder().getStatistics(scheduledNanos).recordAttempt();
@@ -200,7 +200,7 @@ final class TapDriver implements TerminalListener {
                         state.wallets().getCommitteeId(purchase.walletRank()), environment.getWallMillis());
     }
 
-    private void finishTap(Purchase purchase, Payment payment, TapResult result) {
+    private void finishTap(Purchase purchase, Payment payment, long sendTimeMillis, TapResult result) {
         openAttemptCount--;
         TapOutcome outcome = switch (result.status()) {
             case ACCEPTED -> TapOutcome.ACCEPTED;
@@ -210,7 +210,7 @@ final class TapDriver implements TerminalListener {
         };
         // A spend that the terminal refused without sending it is unknown to the network and needs no reversal.
         if (result.isAccepted() || result.reversing()) {
-            recordTap(payment, outcome);
+            recordTap(payment, sendTimeMillis, outcome);
         } else if (outcome == TapOutcome.REFUSED) {
             recordTerminalRefusal(purchase);
         }
@@ -261,19 +261,24 @@ final class TapDriver implements TerminalListener {
                 .expectTransfer(
                         recipientRank, Objects.requireNonNull(payment.spend().getPayeeLock()));
         state.recorder().getStatistics(scheduledNanos).recordAttempt();
+        long sendTimeMillis = environment.getWallMillis();
         transferHost.submitTransfer(payment, timeout, outcome -> {
             recordResult(scheduledNanos, outcome.isAccepted(), outcome.refusal());
-            continueTransfer(payment, expectation, outcome, 1);
+            continueTransfer(payment, sendTimeMillis, expectation, outcome, 1);
         });
     }
 
     /** A transfer to a new lock is irreversible, so its wallet resends the same bytes until one attempt is accepted. */
     private void continueTransfer(
-            Payment payment, IncomingFunds.Expectation expectation, PaymentOutcome outcome, int attemptCount) {
+            Payment payment,
+            long sendTimeMillis,
+            IncomingFunds.Expectation expectation,
+            PaymentOutcome outcome,
+            int attemptCount) {
         if (outcome.isAccepted() || attemptCount == MAX_TRANSFER_ATTEMPTS) {
             openAttemptCount--;
             expectation.recordAnswer(outcome.isAccepted());
-            recordTap(payment, outcome.isAccepted() ? TapOutcome.ACCEPTED : TapOutcome.PENDING);
+            recordTap(payment, sendTimeMillis, outcome.isAccepted() ? TapOutcome.ACCEPTED : TapOutcome.PENDING);
             return;
         }
         environment.schedule(
@@ -281,7 +286,8 @@ final class TapDriver implements TerminalListener {
                 () -> transferHost.submitTransfer(
                         payment,
                         Duration.ofMillis(traffic.tapTimeoutMillis()),
-                        nextOutcome -> continueTransfer(payment, expectation, nextOutcome, attemptCount + 1)));
+                        nextOutcome ->
+                                continueTransfer(payment, sendTimeMillis, expectation, nextOutcome, attemptCount + 1)));
     }
 
     private Payment signPayment(Purchase purchase, Payee payee, PaymentId paymentId) {
@@ -302,14 +308,13 @@ final class TapDriver implements TerminalListener {
         }
     }
 
-    private void recordTap(Payment payment, TapOutcome outcome) {
+    private void recordTap(Payment payment, long sendTimeMillis, TapOutcome outcome) {
         state.history()
-                .recordTap(
+                .recordHonestTap(
                         payment.spend().encode(),
                         payment.spend().amount(),
-                        SenderKind.HONEST,
                         outcome,
-                        0,
+                        sendTimeMillis,
                         environment.getWallMillis());
     }
 }
