@@ -37,7 +37,8 @@ final class EvidenceMonitor {
     /** Notes that a valid vote of {@code operator} for {@code spend} has reached a gateway or the ledger. */
     void addShownVote(PublicKey operator, Spend spend) {
         // Random faults overlap, and the deadline holds with only one node down.
-        if (!testbed.scenario.faults().isEmpty() || !testbed.isDishonest(operator)) {
+        if ((!testbed.scenario.faults().isEmpty() && testbed.faultTargetNames.isEmpty())
+                || !testbed.isDishonest(operator)) {
             return;
         }
         Set<Spend> shownSpends = shownSpendsByOperator.computeIfAbsent(operator, _ -> new LinkedHashSet<>());

@@ -76,6 +76,10 @@ final class FaultInjector {
 
     /** Draws the group first, so that the many guarantor nodes do not receive most faults. */
     private Host drawHost() {
+        if (!testbed.faultTargetNames.isEmpty()) {
+            return testbed.drawElement(
+                    testbed.listHosts(endpoint -> testbed.faultTargetNames.contains(endpoint.host())));
+        }
         return testbed.drawElement(listGroup(testbed.drawElement(
                 testbed.hosts.stream().map(host -> host.group).distinct().toList())));
     }

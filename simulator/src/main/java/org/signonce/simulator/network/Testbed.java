@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -52,6 +53,9 @@ public final class Testbed {
     /** In a run without random faults, the node that is down during the traffic. If null, a watchtower may be. */
     @Nullable
     String stoppedHostName;
+
+    /** If not empty, random faults hit only these nodes. The network must be able to meet its deadlines without them. */
+    Set<String> faultTargetNames = Set.of();
 
     /** Wraps the environment of each process on a {@link Host}, so that a test can inject a defect. */
     BiFunction<Endpoint, Environment, Environment> environmentDecorator = (_, environment) -> environment;

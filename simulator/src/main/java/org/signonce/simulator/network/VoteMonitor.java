@@ -123,7 +123,9 @@ final class VoteMonitor {
             List<Payment> payments = decodePayments(message);
             Set<Integer> refusedIndexes = new HashSet<>(
                     response.refusals().stream().map(VoteRefusal::index).toList());
-            boolean isForGateway = message.destination().organization().equals(Testbed.ACQUIRER);
+            // A fault may lose a vote on its way to the gateway that it hits.
+            boolean isForGateway = message.destination().organization().equals(Testbed.ACQUIRER)
+                    && !testbed.faultTargetNames.contains(message.destination().host());
             for (int index = 0; index < payments.size(); index++) {
                 if (!refusedIndexes.contains(index)) {
                     recordVote(operator, payments.get(index).spend(), isForGateway);

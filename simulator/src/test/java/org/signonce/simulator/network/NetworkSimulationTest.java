@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.runtime.simulated.Message;
 import org.signonce.simulator.SeedRunner;
 
 class NetworkSimulationTest {
@@ -102,6 +106,39 @@ class NetworkSimulationTest {
                                         .getNetwork()
                                         .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_RELEASES)))))
                 .hasMessageMatching("(?s).*P4: the money of the failed spend .*: coin .*");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void shouldMeetTheDeadlinesDuringOverlappingFaults(long seed) {
+        assertThat(runWithOverlappingFaults(seed, _ -> false))
+                .containsKeys("evidence_deadlines", "failed_tap.returned", "fault.power_loss", "fault.pause");
+    }
+
+    @Test
+    void shouldFindMissingEvidenceDuringOverlappingFaults() {
+        assertThatThrownBy(() -> runWithOverlappingFaults(
+                        1, message -> message.destination().host().equals("subscriber")))
+                .hasMessageContaining("P2: no evidence 5 s after");
+    }
+
+    private static Map<String, Long> runWithOverlappingFaults(long seed, Predicate<Message> isDropped) {
+        var scenario = new NetworkScenario(
+                COLLUDING.operators(),
+                COLLUDING.settings(),
+                List.of(
+                        FaultKind.KILL,
+                        FaultKind.POWER_LOSS,
+                        FaultKind.PAUSE,
+                        FaultKind.PARTITION,
+                        FaultKind.ONE_WAY_PARTITION,
+                        FaultKind.SLOW_DISK,
+                        FaultKind.CLOCK_STEP),
+                /* faultGapMillis= */ 300);
+        return NetworkSimulation.runScenario(seed, _ -> scenario, testbed -> {
+            testbed.faultTargetNames = Set.of("gateway-1", "watchtower-0", "guarantor-3-0", "guarantor-3-1");
+            testbed.simulation.getNetwork().dropMessages(isDropped);
+        });
     }
 
     private static void scheduleRollback(Testbed testbed, String hostPrefix) {
