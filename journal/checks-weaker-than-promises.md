@@ -12,10 +12,15 @@
 | Returns in system tests | A cumulative counter | The exact destination, and a payment with the returned amount |
 | Black-box audit | One suite of four, and one form of lock proof | All suites and both forms |
 | Flood | It began in the warm-up, which hid its first second | It begins with the measurement |
+| History checker, claims | A bond could pay early, late or never | `claim_window` |
+| History checker, honest taps | Three P5 rules skipped them, and TypeScript taps had no deadline | Java, HTTP and TypeScript taps record when they were sent and when they ended |
+| Simulation, deadlines | None ran during random faults | Both run during overlapping faults of one gateway, one watchtower and one operator |
+| Black-box audit | Cases read a balance after a fixed time, or took a retryable answer as final | They poll for the result. The remaining sleeps are a promised deadline, a fault's schedule or a lower bound |
 | Rolling restart | Tap timeouts of 20 s | Also 300 ms, in simulated time |
 
 Two checks demanded too much. In about 1% of the seeds, a second device asked for its offsets and more than n-k colluders reported the whole lock as signed.
 Payments are promised only while k members are healthy. The check now accepts a fully skipped lock if that device received more than n-k false answers.
 In seed 7340553, three erratic members of a 4-of-5 committee named false addresses, so a reversal never had k marks. With more than n-k erratic members, a recorded reversal may now stay not final.
 
-Still missing: deadlines during overlapping random faults, times for the TypeScript terminal's taps, and the [checker's omissions](../docs/checker.md#what-it-does-not-check).
+The checker cannot verify the signatures of settled spends. The export holds a voter mask and no signature, so a ledger that verified the votes and one that did not export the same bytes.
+Deadlines still do not run while random faults hit all nodes, because the monitors do not know when k guarantors, a gateway and the ledger are available.
