@@ -1,0 +1,90 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.signonce.runtime.config.Json;
+import org.signonce.testkit.bench.BenchRun;
+import org.signonce.testkit.report.BenchReport;
+import org.signonce.testkit.report.ReportBuilder;
+import org.signonce.testkit.report.WorkerResult;
+import org.signonce.testkit.run.BenchOptions;
+import org.signonce.testkit.run.WorkerShare;
+import org.signonce.testkit.workload.WorkloadFile;
+
+/** A shipped workload at a low rate, with few clients and a compressed schedule, so it draws only its first random faults. */
+final class ShortWorkload {
+    private static final int DURATION_SECONDS = 12;
+    private static final double TAPS_PER_SECOND = 10;
+
+    /** The upper bound of each key, wherever it occurs. */
+    private static final Map<String, Integer> MAX_VALUES = Map.of(
+            "count", 40,
+            "warmup_seconds", 1,
+            "batch_interval_millis", 1_000,
+            "confirmation_depth", 2,
+            "claim_window_millis", 5_000,
+            "mass_expiry_lock_count", 100,
+            "flood_rate_per_second", 50,
+            "shards_per_committee", 2);
+
+    private static final int MAX_ATTACKS_PER_SECOND = 3;
+
+    private final String name;
+    private final ObjectNode root;
+
+    /** {@code topology} is a JSON object whose keys replace those of the file. */
+    ShortWorkload(String name, String topology) throws IOException {
+        this.name = name;
+        this.root = Json.parse(name, Files.readString(Path.of("../workloads", name + ".json")), ObjectNode.class);
+        root.withObjectProperty("topology").setAll(Json.parse("topology", topology, ObjectNode.class));
+        root.withObject("/traffic/merchants").put("count", 10);
+        MAX_VALUES.forEach((key, maxValue) -> limitValues(root, key, maxValue));
+        limitValues(root.path("cheating"), "rate_per_second", MAX_ATTACKS_PER_SECOND);
+        compressFaultSchedule();
+    }
+
+    /** {@code expectedCounter} shows that the run exercised what the workload is for. */
+    void assertNoViolation(Path directory, String expectedCounter) throws IOException, InterruptedException {
+        var overrides = new WorkloadFile.Overrides(TAPS_PER_SECOND, DURATION_SECONDS, null);
+        List<String> progress = new CopyOnWriteArrayList<>();
+        WorkerResult result = BenchRun.runWorkload(
+                WorkloadFile.parse(name, root.toString(), overrides),
+                new BenchOptions(directory, null, new WorkerShare(0, 1), null, progress::add));
+        BenchReport report = new ReportBuilder(List.of(result)).buildReport(List.of(), List.of());
+
+        String description = String.join("\n", progress) + "\n" + report.counters();
+        assertThat(report.violations()).as(description).isEmpty();
+        assertThat(report.unsettled()).as(description).isZero();
+        assertThat(report.counters())
+                .as(description)
+                .containsKey(expectedCounter)
+                .doesNotContainKey("exited_nodes");
+    }
+
+    private void compressFaultSchedule() {
+        long fullSeconds = root.path("traffic").findValues("duration_seconds").stream()
+                .mapToLong(JsonNode::asLong)
+                .sum();
+        for (String key : List.of("at_seconds", "duration_millis", "mean_interval_millis")) {
+            for (JsonNode parent : root.path("faults").findParents(key)) {
+                ((ObjectNode) parent).put(key, parent.get(key).asLong() * DURATION_SECONDS / fullSeconds);
+            }
+        }
+    }
+
+    private static void limitValues(JsonNode section, String key, int maxValue) {
+        for (JsonNode parent : section.findParents(key)) {
+            if (parent.get(key).asDouble() > maxValue) {
+                ((ObjectNode) parent).put(key, maxValue);
+            }
+        }
+    }
+}
