@@ -12,6 +12,7 @@ Commands that change one cluster directory exclude each other, so two revocation
 
 A second tester destroyed an operator with `--force` while the map had no leader: one node was stopped, and another ran on a new disk, which the guard counted as a voter.
 Without a leader, every running node must now hold the map's log. A spare has none and looks like a new disk, so an operator with a running spare needs a leader or `--accept-total-loss`.
+A third did the same to one shard while the map had a leader. `--force` therefore no longer revokes a member of a shard that does not serve.
 
 **Cost.** `revoke` waits up to 15 s for a leader or a running failover. Commands in two copies of the directory share no lock.
 Each announces only the revocations that it has checked, and exits with 3 if the other has replaced its announcement. That race has no deterministic test.

@@ -13,6 +13,9 @@ The command now also waits for the voters, which the runbook had left to the adm
 
 A step in the runbook would have been shorter, but forgetting it would cost a second vote.
 
+**A wrong step.** With the revocation in place, the runbook asked only to stop the reachable nodes. A second tester (a model) then got a second vote from a site that was cut off and still ran, and so had not read its revocation.
+No program can tell that site from a dead one. The runbook has its old step again, and the command refuses while a node is omitted or down, unless `--members-are-stopped` confirms it.
+
 **Cost.** If a node is omitted, the first `shard reopen` takes about 5 s longer, needs every ledger primary, and needs upgraded ledger nodes and gateways, like `node remove`. An omitted machine needs a new name to return.
 
 **Test.** `ShardOperationsTest.revokesANodeThatTheRecoveryOmitsBeforeItReopensAShard`.

@@ -199,7 +199,15 @@ class ShardOperationsTest {
                 .contains("to become voters");
 
         recoverOperator(remainingNodes, remainingNodes);
-        CLUSTER.runCommand("shard", "reopen", "0").requireSuccess();
+        assertThat(CLUSTER.runCommand("shard", "reopen", "0").stderr())
+                .contains(nodes.getLast().name(), "--members-are-stopped");
+        waitUntil(
+                "no change of the leader interrupts the command",
+                () -> CLUSTER.runCommand("shard", "reopen", "0", "--members-are-stopped")
+                                .exitCode()
+                        != ExitCode.UNAVAILABLE);
+        admin.waitForStatus(
+                "the shard to serve", status -> status.shards().getFirst().state() == ShardState.SERVING);
 
         assertThat(new OperatorAnnouncer(admin.getSession()).getRevokedNames())
                 .contains(nodes.getLast().name());

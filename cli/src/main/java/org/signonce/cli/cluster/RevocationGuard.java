@@ -45,7 +45,7 @@ final class RevocationGuard {
                 ? "only %d other nodes run, and the operator needs %d".formatted(runningNames.size(), MIN_RUNNING_NODES)
                 : null;
         String loss = status != null
-                ? describeMissingQuorum(status, name, unrevokedNames)
+                ? describeLoss(status, name, unrevokedNames)
                 : unrevokedNames.size() < Math.max(2, nodes.size() - 1)
                                 || !runningNames.stream().allMatch(hasMapLog)
                         ? "the shard map has no leader, and may need this node for its majority"
@@ -60,7 +60,7 @@ final class RevocationGuard {
         }
         String outage = shortage != null
                 ? shortage
-                : status == null ? "the shard map has no leader" : describeOutage(status, name, runningNames);
+                : status == null ? "the shard map has no leader" : describeMissingQuorum(status, name, runningNames);
         if (outage != null && !isForced) {
             throw new CommandException(
                     ExitCode.REFUSED,
@@ -71,14 +71,18 @@ final class RevocationGuard {
     }
 
     /** A running member of a shard that does not serve may have a new disk, so {@code name} may hold its only records. */
-    private static @Nullable String describeOutage(OperatorStatus status, String name, Set<String> runningNames) {
+    private static @Nullable String describeLoss(OperatorStatus status, String name, Set<String> unrevokedNames) {
+        String missingQuorum = describeMissingQuorum(status, name, unrevokedNames);
+        if (missingQuorum != null) {
+            return missingQuorum;
+        }
         for (OperatorStatus.Shard shard : status.shards()) {
             if (shard.members().contains(name) && shard.state() != OperatorStatus.ShardState.SERVING) {
                 return "shard %s is %s, and may need the records of %s"
                         .formatted(shard.range(), shard.state().name().toLowerCase(Locale.ROOT), name);
             }
         }
-        return describeMissingQuorum(status, name, runningNames);
+        return null;
     }
 
     private static Set<String> selectOtherNames(

@@ -121,11 +121,12 @@ public final class ShardCommand {
             @Mixin ShardParameter shard,
             @Option(
                             names = "--members-are-stopped",
-                            description = "Required if no member is reachable: confirms that none of them still runs.")
+                            description =
+                                    "Required if no member is reachable, or if a node is absent after a total loss: confirms that none of them still runs.")
                     boolean membersAreStopped)
             throws IOException, InterruptedException {
         try (OperatorAdmin admin = options.connect()) {
-            List<String> omittedNodes = admin.listNodesOmittedByRecovery(shard.key);
+            List<String> omittedNodes = admin.listNodesOmittedByRecovery(shard.key, membersAreStopped);
             if (!omittedNodes.isEmpty()) {
                 var _ = options.lockDeployment();
                 options.output.printProgress(

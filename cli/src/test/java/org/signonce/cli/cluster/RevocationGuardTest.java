@@ -58,6 +58,14 @@ class RevocationGuardTest {
                 .hasMessageContaining("would lose its records for good");
     }
 
+    @Test
+    void refusesAMemberOfAClosedShardEvenWithForce() {
+        guard.isForced = true;
+        OperatorStatus status = createStatus("0123", "014", ShardState.CLOSED);
+        assertThatThrownBy(() -> checkRevocation("current current current current unreachable", status))
+                .hasMessageContaining("is closed");
+    }
+
     private void checkRevocation(String states, @Nullable OperatorStatus status) {
         List<CertificateAdmin.NodeCertificate> nodes = new ArrayList<>();
         for (String state : states.split(" ", -1)) {

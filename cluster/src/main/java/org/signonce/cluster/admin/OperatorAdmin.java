@@ -148,16 +148,33 @@ public final class OperatorAdmin implements AutoCloseable {
 
     /**
      * If a recovery from a total loss has closed the shard, returns the names of the directory's nodes that the new map omits.
-     * Their disks may still hold the previous map and its shards.
+     * Their disks may still hold the previous map and its shards, like those of its unreachable nodes.
+     *
+     * @param membersAreStopped the caller's assurance that all those nodes have ended, and are not just cut off
      */
-    public List<String> listNodesOmittedByRecovery(long key) throws InterruptedException {
+    public List<String> listNodesOmittedByRecovery(long key, boolean membersAreStopped) throws InterruptedException {
         OperatorStatus status = waitForRecoveredVoters();
-        return getShard(status, key).members().isEmpty()
-                ? session.deployment.listOperatorNodes(organization).stream()
-                        .map(NodeSpec::name)
-                        .filter(name -> status.findNode(name).isEmpty())
-                        .toList()
-                : List.of();
+        if (!getShard(status, key).members().isEmpty()) {
+            return List.of();
+        }
+        List<String> unreachableNames = session.deployment.listOperatorNodes(organization).stream()
+                .map(NodeSpec::name)
+                .filter(name ->
+                        status.findNode(name).filter(OperatorStatus.Node::up).isEmpty())
+                .toList();
+        if (!unreachableNames.isEmpty() && !membersAreStopped) {
+            throw createUnfencedException(unreachableNames);
+        }
+        return unreachableNames.stream()
+                .filter(name -> status.findNode(name).isEmpty())
+                .toList();
+    }
+
+    private static CallFailedException createUnfencedException(List<String> nodeNames) {
+        return new CallFailedException(
+                ErrorCode.FAILED_PRECONDITION,
+                "members %s are unreachable and may still vote; stop them and pass --members-are-stopped"
+                        .formatted(nodeNames));
     }
 
     /**
@@ -178,10 +195,7 @@ public final class OperatorAdmin implements AutoCloseable {
                 || status.nodes().stream()
                         .anyMatch(node -> node.up() && shard.members().contains(node.nodeId()));
         if (!isFenced && !membersAreStopped) {
-            throw new CallFailedException(
-                    ErrorCode.FAILED_PRECONDITION,
-                    "members %s are unreachable and may still vote; stop them and pass --members-are-stopped"
-                            .formatted(shard.members()));
+            throw createUnfencedException(shard.members());
         }
         // The height is read after the fencing, so no vote exists for a lock of a later batch.
         CallResult<Long> ledgerTime =
