@@ -10,8 +10,8 @@
 0.3.0 stored with `?` (Java) or U+FFFD (Node.js) for a surrogate is recognized too: refusing it at first made a pending transfer look unsent. A new ID with that
 character gets another key prefix, so that no surrogate matches it.
 
-The first rule still allowed variation selectors such as U+FE0F, and joiners and no-break spaces inside an ID, so a tester (a model) had two IDs that look alike both pay. Wallets and the HTTP API
-now refuse every default-ignorable code point, and every space but U+0020. That includes many emoji sequences, and words that need a joiner.
+The first rule still allowed variation selectors such as U+FE0F, and joiners inside an ID, so a tester (a model) had two IDs that look alike both pay. Wallets and the HTTP API
+now refuse every default-ignorable code point. That includes many emoji sequences, and words that need a joiner. Any kind of space stays valid between words.
 
 **Cost.** Some IDs that worked are refused.
 

@@ -7,8 +7,8 @@ import { WalletError } from "./wallet-error.js";
 import { findOwnNewLock, listMoveTargets, type WalletState } from "./wallet-state.js";
 
 const MAX_REQUEST_ID_LENGTH = 64;
-/** As `InvisibleCharacters` in Java: only U+0020 may separate the words of an ID. U+2800 is the blank of Braille. */
-const INVISIBLE_PATTERN = /^ | $|(?! )[\p{Z}\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\u2800]/u;
+/** As `InvisibleCharacters` in Java: a space is visible only between words. U+2800 is the blank of Braille. */
+const INVISIBLE_PATTERN = /^\p{Zs}|\p{Zs}$|[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800]/u;
 /** Twice the promised 24 h, because ledger time runs fast after an outage. */
 const RETENTION_MILLIS = 48n * 3_600_000n;
 

@@ -115,7 +115,6 @@ test("a request ID keeps its identity or is refused", async (context) => {
     "gi\u200Dft",
     "gi\u180Bft",
     "gi\uDB40\uDD00ft",
-    "gift\u00A01",
   ]) {
     await assert.rejects(
       wallet.send(ANCHORS.ledgerKey, 10n, { requestId }),

@@ -16,8 +16,8 @@ public final class InvisibleCharacters {
     private static final String PADDING = "[\\p{Zs}" + INVISIBLE + "]";
     private static final Pattern EDGES =
             Pattern.compile("\\A" + PADDING + "++|(?<!" + PADDING + ")" + PADDING + "++\\z");
-    /** Only U+0020 may separate the words of an ID, because the other spaces look like it. */
-    private static final Pattern MISPLACED = Pattern.compile("\\A | \\z|(?! )" + PADDING);
+    /** A space is visible only between words. */
+    private static final Pattern MISPLACED = Pattern.compile("\\A\\p{Zs}|\\p{Zs}\\z|[" + INVISIBLE + "]");
 
     private InvisibleCharacters() {}
 

@@ -15,6 +15,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.runtime.storage.CorruptDataException;
 
 /** An invoice is paid once, however long ago its spend was forgotten. */
@@ -42,11 +43,12 @@ class WalletInvoiceTest {
         assertThat(shop.await(device.wallet.pay(ofAnotherMerchant)).id()).isNotEqualTo(payment.id());
     }
 
-    /** The ledger lists payments only by payee, so a restored wallet cannot know the invoice. */
+    /** A restored wallet that cannot read its earlier payments does not know the invoice. */
     @Test
     void gatewayRefusesAnInvoiceThatARestoredWalletSignsAgain() {
         Spend paid = device.payAccepted(280).spend();
         device.machine.losePower();
+        shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.READ_TRANSFERS));
         Shop.Device restored = shop.restoreWallet(device.key, Shop.MANUAL);
         restored.synchronizeRepeatedly(3, 99_720);
         Payment repeated =

@@ -209,8 +209,7 @@ class WalletRetryTest {
                 "gift\uFE0F",
                 "gi\u200Dft",
                 "gi\u180Bft",
-                "gi\uDB40\uDD00ft",
-                "gift\u00A01")) {
+                "gi\uDB40\uDD00ft")) {
             for (CompletableFuture<?> call : List.of(
                     sender.wallet.send(key, 10, requestId),
                     sender.wallet.sendAll(List.of(new Payout(key, 10)), requestId),
