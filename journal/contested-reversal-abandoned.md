@@ -15,3 +15,9 @@ that finishes loads two more.
 those or refuse honest ones. `GatewayReversalTest.racesDuringAnOutageCannotFillTheOutbox` requires the former.
 
 **Tests.** `PartialReleaseTest`, `GatewayReversalTest`.
+
+## Still open: one request that exceeds the outbox
+
+An independent tester (a model) set `max_outbox_bytes` to 15,000, stopped three of seven operators and sent 200 contested reversals in one request. The group then refused every other reversal. With 40,000 it did not.
+The likely cause is that an entry can be abandoned only as a whole, and the eight reversals that stay in memory retain it. No fix was tried.
+`PartialReleaseTest.burstOfContestedReversalsLeavesSpaceForAnotherOwner` shows it.

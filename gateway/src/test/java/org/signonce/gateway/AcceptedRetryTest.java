@@ -159,6 +159,22 @@ class AcceptedRetryTest {
     }
 
     @Test
+    void retryOfAnUnsettledSpendThatAnOutdatedGroupAcceptedIsNotRefused() {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.dropMethods("ledger.submit_certificates");
+        fixture.dropMethods("gateway.check_payment_ids");
+        Payment second = payer.signAgain(payment);
+        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
+        downgradeOtherGroup();
+
+        PaymentOutcome outcome = submitAt(0, second);
+
+        expectFailure(
+                "a group that is not upgraded cannot report that it accepted an unsettled spend",
+                () -> assertThat(outcome.refusal()).isNull());
+    }
+
+    @Test
     void atMostOneOfConcurrentSpendsAtTwoGroupsIsAccepted() {
         int acceptedCount = 0;
         for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 250) {

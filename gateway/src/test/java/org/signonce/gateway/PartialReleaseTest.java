@@ -2,6 +2,7 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.Hash;
@@ -103,24 +105,41 @@ class PartialReleaseTest {
         assertThat(balance).isEqualTo(12 * PRICE);
     }
 
+    @Test
+    void burstOfContestedReversalsLeavesSpaceForAnotherOwner() {
+        GatewayFixture.Payer otherPayer = fixture.createPayer();
+        assertThat(reverseContestedTapsDuringOutage(200, 15_000)).anyMatch(SettlementOutcome::isReversed);
+
+        boolean isReversed = fixture.reversePayment(0, new ReversalRequest(fixture.terminal, otherPayer.signPayment()))
+                .isReversed();
+
+        expectFailure(
+                "one request of contested reversals can fill an outbox that is smaller than it",
+                () -> assertThat(isReversed).isTrue());
+    }
+
     private void reverseContestedTapsWithLittleSpace(int tapCount) {
+        assertThat(reverseContestedTapsDuringOutage(tapCount, 100))
+                .hasSize(tapCount)
+                .allMatch(SettlementOutcome::isReversed);
+        fixture.setBehavior(ScriptedGuarantor.Behavior.HONEST, 2, 3, 4);
+        fixture.runBatches(20);
+    }
+
+    private List<SettlementOutcome> reverseContestedTapsDuringOutage(int tapCount, int maxOutboxBytes) {
         fixture.setBehavior(ScriptedGuarantor.Behavior.UNAVAILABLE, 2, 3, 4);
-        fixture.reconfigureGateways(Map.of("max_outbox_bytes", 100));
+        fixture.reconfigureGateways(Map.of("max_outbox_bytes", maxOutboxBytes));
         List<NamedReversal> reversals = new ArrayList<>();
         while (reversals.size() < tapCount) {
             Payment payment = payer.signPayment();
             fixture.guarantors.getFirst().tryRecord(payer.signConflict(payment).spend());
             reversals.add(NamedReversal.ofCheckedSpend(new ReversalRequest(fixture.terminal, payment), false));
         }
+        List<SettlementOutcome> outcomes = new ArrayList<>();
         fixture.client.reverseTaps(
-                fixture.getGateway(0),
-                reversals,
-                GatewayFixture.LONG_TIMEOUT,
-                (_, outcome) -> assertThat(outcome.isReversed()).isTrue());
+                fixture.getGateway(0), reversals, GatewayFixture.LONG_TIMEOUT, (_, outcome) -> outcomes.add(outcome));
         fixture.runBatches(20);
-
-        fixture.setBehavior(ScriptedGuarantor.Behavior.HONEST, 2, 3, 4);
-        fixture.runBatches(20);
+        return outcomes;
     }
 
     private void assertReturnsPrice(Payment payment) {

@@ -1,6 +1,7 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.Collections;
@@ -70,6 +71,22 @@ class FullDiskTest {
         setCapacity(machine, Long.MAX_VALUE);
         assertThat(ledger.submitAsAcquirer(accepted).outcome()).isEqualTo(Outcome.SETTLED);
         ledger.awaitReady();
+    }
+
+    @Test
+    void keysWithoutMoneyOccupyNoMemory() {
+        ledger.apply(
+                new Operation.RegisterAcquirer(ledger.keys.createKey().getPublicKey(), merchant.getPublicKey()),
+                ledger.keys.issuerKey);
+        for (int count = 0; count < 20; count++) {
+            ledger.submit(new Operation.RegisterReversalKey(merchant.getPublicKey()), ledger.keys.createKey());
+        }
+
+        AcquirerStatus acquirer = ledger.call(callback -> ledger.client.getAcquirer(merchant.getPublicKey(), callback));
+
+        expectFailure(
+                "any key can add itself to an acquirer's merchants",
+                () -> assertThat(acquirer.merchantCount()).isZero());
     }
 
     @Test
