@@ -15,7 +15,7 @@
 | History checker, claims | A bond could pay early, late or never | `claim_window` |
 | History checker, honest taps | Three P5 rules skipped them, and TypeScript taps had no deadline | Java, HTTP and TypeScript taps record when they were sent and when they ended |
 | Simulation, deadlines | None ran during random faults | Both run during overlapping faults of one gateway, one watchtower and one operator |
-| Black-box audit | Cases read a balance after a fixed time, or took a retryable answer as final | They poll for the result. The remaining sleeps are a promised deadline, a fault's schedule or a lower bound |
+| Black-box audit | Cases read a balance after a fixed time, which a busy machine can miss | Unchanged. Polling for the result was undone, because two independent reviewers (models) found that it extended the deadlines and could miss a second payment |
 | Shipped workloads | The test command ran none | `WorkloadAttacksTest` and `WorkloadFaultsTest` run the 13 that the guarantees name, for 12 s at about 10 taps a second. That overloads nothing |
 | Rolling restart | Tap timeouts of 20 s | Also 300 ms, in simulated time |
 

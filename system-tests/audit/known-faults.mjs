@@ -5,7 +5,7 @@ import { rmSync } from "node:fs";
 import { resolve } from "node:path";
 import { checkoutDirectory, sleep, waitUntil } from "./cluster.mjs";
 import { CONCURRENT_CASES, SEQUENTIAL_CASES } from "./fault-cases.mjs";
-import { cluster, collectVotes, describeAnswer, hasFailed, listNodes, payMerchant, pollUntilMatch, readAfterSettlement, refundPayment, reverseTap, runCase, signRange, submitBondOperation, submitCertificate, submitTap, submitTapUntilFinal, suiteName } from "./steps.mjs";
+import { cluster, collectVotes, describeAnswer, hasFailed, listNodes, payMerchant, refundPayment, reverseTap, runCase, signRange, submitBondOperation, submitCertificate, submitTap, suiteName } from "./steps.mjs";
 import { EXPIRY_CASES, runIdleCommitteeCase, VARIANT_CASES } from "./variant-cases.mjs";
 
 const runConcurrently = (cases) => Promise.all(Object.entries(cases).map(([name, run]) => runCase(name, run)));
@@ -77,21 +77,21 @@ async function runDishonestSuite() {
   const respend = await signRange(wallets[4], merchants[3].account, 0, 1000);
   // The gateways accept while the ledger is down, and are paused until the owner's certificates have settled.
   await cluster.killNodes(listNodes("ledger"));
-  const answers = await Promise.all(taps.map((tap, index) => cluster.callApiUntilFinal(merchants[index].terminalApiKey, "/v1/payments", tap)));
+  const answers = await Promise.all(taps.map((tap, index) => cluster.callApiUntilFinal(merchants[index].terminalApiKey, "/v1/payments", tap, 5000)));
   const gatewayPids = listNodes("gateway").map(cluster.readPid);
   for (const pid of gatewayPids) cluster.pausedPids.add(pid), process.kill(pid, "SIGSTOP");
   await Promise.all(listNodes("ledger").map((node) => cluster.requireCommand("cluster", "restart", node)));
   for (const certificate of certificates) await submitCertificate(certificate);
   for (const pid of gatewayPids) cluster.pausedPids.delete(pid), process.kill(pid, "SIGCONT");
+  await sleep(5000);
   const readBalances = () => Promise.all(merchants.slice(0, 3).map(({ account }) => cluster.getBalance(account)));
-  const lockPayments = await pollUntilMatch(readBalances, (balances) => balances[1] + balances[2] > 0);
-  await pollUntilMatch(() => cluster.listPayments(merchants[0]), (payments) => payments.length > 0);
+  const lockPayments = await readBalances();
   await runCase("partial overlap", async () => [lockPayments[1] + lockPayments[2] === 99_998, { answers: answers.map(describeAnswer), lockPayments }]);
   await runCase("claim in the list, the report and the settlement", async () => {
     const fetchBody = async (path) => (await cluster.callApiUntilFinal(merchants[0].apiKey, path)).body;
     const listed = (await cluster.listPayments(merchants[0])).map(({ status, paid_amount }) => `${status} ${paid_amount}`);
-    const isReported = await pollUntilMatch(async () => (await fetchBody("/v1/settlement/report")).includes(answers[0].body.spend_id), Boolean);
-    const { claims } = await pollUntilMatch(() => fetchBody("/v1/settlement"), (body) => body.claims.claim_count > 0);
+    const isReported = (await fetchBody("/v1/settlement/report")).includes(answers[0].body.spend_id);
+    const { claims } = await fetchBody("/v1/settlement");
     return [listed.length === 1 && isReported && claims.claim_count === 1, { answer: describeAnswer(answers[0]), listed, isReported, claims }];
   });
   await cluster.awaitBatches(9);
@@ -102,8 +102,8 @@ async function runDishonestSuite() {
   await runCase("refund and reversal of paid claims", async () => {
     const before = await cluster.getHoldings(wallets[2].publicKey);
     const results = [await refundPayment(merchants[1], answers[1].body.id, 500), await reverseTap(merchants[1], taps[1]), await reverseTap(merchants[2], taps[2])];
-    const returnedAmount = await readAfterSettlement(async () => (await cluster.getHoldings(wallets[2].publicKey)) - before, (amount) => amount >= 199_998, 4);
-    const balances = await readBalances();
+    await cluster.awaitBatches(4);
+    const [balances, returnedAmount] = [await readBalances(), (await cluster.getHoldings(wallets[2].publicKey)) - before];
     const listed = (await cluster.listPayments(merchants[1])).map((payment) => ({ ...payment, id: undefined, spend_id: undefined, payment_id: undefined }));
     return [balances.join() === "1000,0,0" && returnedAmount === 199_998, { answers: results.map(describeAnswer), balances, returnedAmount, listed }];
   });
@@ -119,7 +119,7 @@ async function runDishonestSuite() {
     await runCase(name, async () => {
       await cluster.killNodes(["gateway-0-0"], ...options);
       await cluster.requireCommand("cluster", "restart", "gateway-0-0");
-      const control = describeAnswer(await submitTapUntilFinal(merchants[3], await cluster.signTap(wallets[5], merchants[3], 1)));
+      const control = describeAnswer(await submitTap(merchants[3], await cluster.signTap(wallets[5], merchants[3], 1)));
       const answer = describeAnswer(await submitTap(merchants[3], respend));
       return [control === "accepted" && answer !== "accepted", { control, answer }];
     });

@@ -21,24 +21,8 @@ export async function runCase(name, run) {
   console.log(`${isExpected ? "ok  " : "FAIL"} ${name}: ${formatJson(observation)}`);
 }
 
-/** Returns the first result of `read` that satisfies `isExpected`, or the last one after 60 s, on which the case then fails. */
-export async function pollUntilMatch(read, isExpected) {
-  let result;
-  await waitUntil(async () => isExpected((result = await read())), 60_000);
-  return result;
-}
-
-/** Like `pollUntilMatch`, but reads again after `batchCount` batches, so that a later duplicate shows. */
-export async function readAfterSettlement(read, isExpected, batchCount) {
-  await pollUntilMatch(read, isExpected);
-  await cluster.awaitBatches(batchCount);
-  return read();
-}
-
 export const createParties = (amount) => Promise.all([cluster.createWallet(amount), cluster.createMerchant()]);
 export const submitTap = (merchant, tap, gatewayIndex = 0) => cluster.callApi(gatewayIndex, merchant.terminalApiKey, "/v1/payments", tap, 12_000);
-export const submitTapUntilFinal = (merchant, tap, gatewayIndex = 0) =>
-  pollUntilMatch(() => submitTap(merchant, tap, gatewayIndex), ({ body }) => !body.error?.retryable);
 export const refundPayment = (merchant, id, amount) => cluster.callApiUntilFinal(merchant.apiKey, `/v1/payments/${id}/refunds`, { refund_id: "1", amount });
 export const transferFunds = async (merchant, amount) =>
   (await cluster.submitOperation(merchant.key, { kind: "transfer", payee: cluster.issuerKey.publicKey, amount: BigInt(amount) })).outcome;
@@ -59,7 +43,7 @@ export async function payMerchant(wallet, merchant, amount) {
   const tap = await cluster.signTap(wallet, merchant, amount);
   const response = await cluster.callApiUntilFinal(merchant.terminalApiKey, "/v1/payments", tap);
   if (response.status !== 200) throw new Error(`the payment of amount=${amount} failed: ${describeAnswer(response)}`);
-  await waitUntil(async () => (await cluster.callApi(0, merchant.apiKey, `/v1/payments/${response.body.id}`)).body.status === "confirmed", 60_000);
+  await waitUntil(async () => (await cluster.callApi(0, merchant.apiKey, `/v1/payments/${response.body.id}`)).body.status === "confirmed", 20_000);
   return { tap, id: response.body.id };
 }
 

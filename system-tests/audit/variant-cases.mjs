@@ -1,7 +1,7 @@
 import { cpSync, mkdirSync, readdirSync, readFileSync, rmSync, statSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { checkoutDirectory, formatJson, generateHex, isReversalDone, runProcess, sleep, sumBy, waitUntil } from "./cluster.mjs";
-import { cluster, collectVotes, createParties, describeAnswer, generateKey, listNodes, payMerchant, readAfterSettlement, refundPayment, registerIdleOperator, registerReversalKey, reverseTap, signRange, signWithCommand, submitBondOperation, submitCertificate, submitTap, submitTapUntilFinal, synchronizeCommandWallet, transferFunds } from "./steps.mjs";
+import { cluster, collectVotes, createParties, describeAnswer, generateKey, listNodes, payMerchant, refundPayment, registerIdleOperator, registerReversalKey, reverseTap, signRange, signWithCommand, submitBondOperation, submitCertificate, submitTap, synchronizeCommandWallet, transferFunds } from "./steps.mjs";
 
 /** Further instances of each kind of fault. They stop no node. */
 export const VARIANT_CASES = {
@@ -11,7 +11,8 @@ export const VARIANT_CASES = {
     const payments = [tap, tap, { ...tap, payment_id: `1-${generateHex(16)}` }, { ...tap, amount: 101 }];
     const { body } = await cluster.callApi(0, merchant.terminalApiKey, "/v1/payment-batches", { payments });
     const answers = body.results.map((result) => result.error?.code ?? result.payment.status);
-    const balance = await readAfterSettlement(() => cluster.getBalance(merchant.account), (amount) => amount > 0, 4);
+    await cluster.awaitBatches(4);
+    const balance = await cluster.getBalance(merchant.account);
     return [balance === 100 && answers.join() === "accepted,accepted,wrong_payment_id,wrong_amount", { answers, balance }];
   },
   async "submission after the guarantors have forgotten the spend"() {
@@ -24,9 +25,9 @@ export const VARIANT_CASES = {
       await sleep(delayMillis);
       for (let index = 0; index < 20; index++) await submitTap(merchant, await cluster.signTap(wallet, merchant, 1));
     }
-    await cluster.awaitBatches(5);
+    await sleep(5000);
     await reverseTap(merchant, paidTaps[1]);
-    const answers = (await Promise.all([voidedTap, ...paidTaps].map((tap) => submitTapUntilFinal(merchant, tap, 4)))).map(describeAnswer);
+    const answers = (await Promise.all([voidedTap, ...paidTaps].map((tap) => submitTap(merchant, tap, 4)))).map(describeAnswer);
     return [answers.indexOf("accepted") === 3, answers];
   },
   async "a debt does not use the reserve of another payment"() {
@@ -35,7 +36,7 @@ export const VARIANT_CASES = {
     await waitUntil(async () => (await transferFunds(merchant, 300)) === "applied", 30_000);
     await reverseTap(merchant, tap);
     const { id } = await payMerchant(otherWallet, merchant, 300);
-    await cluster.awaitBatches(2);
+    await sleep(2000);
     const answer = describeAnswer(await refundPayment(merchant, id, 300));
     await cluster.awaitBatches(4);
     const holdings = await Promise.all([wallet, otherWallet].map(({ publicKey }) => cluster.getHoldings(publicKey)));
@@ -221,9 +222,10 @@ export const EXPIRY_CASES = {
     await wallet.reclaim();
     await registerReversalKey(merchant, generateKey().publicKey);
     await waitUntil(async () => (await cluster.getBalance(wallet.publicKey)) === 300, 90_000);
-    await cluster.awaitBatches(5);
+    await sleep(5000);
     const answers = [await reverseTap(merchant, tap), await reverseTap(merchant, unsentTap)];
-    const balance = await readAfterSettlement(() => cluster.getBalance(wallet.publicKey), (amount) => amount >= 1000, 4);
+    await cluster.awaitBatches(4);
+    const balance = await cluster.getBalance(wallet.publicKey);
     return [balance === 1000 && answers.every(isReversalDone), { answers: answers.map(describeAnswer), balance }];
   },
 };

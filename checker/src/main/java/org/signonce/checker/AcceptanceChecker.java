@@ -134,7 +134,10 @@ final class AcceptanceChecker {
         }
         findings.addCount("submissions_after_conviction", 1);
         // A terminal gets no certificate, so the ledger's stands for it. That of a voided spend may count any vote.
-        long voterMask = history.hasHonestSubmission && history.acceptedTapCount > 0 && !history.isVoided
+        long voterMask = history.hasHonestSubmission
+                        && history.acceptedTapCount > 0
+                        && !history.isVoided
+                        && history.acceptedVoterMask == 0
                 ? history.settlementVoterMask
                 : history.acceptedVoterMask;
         if (history.committee.isQuorum(voterMask) && !history.committee.isQuorum(voterMask & ~convictedMask)) {

@@ -226,6 +226,26 @@ class AcceptedRetryTest {
                 () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
     }
 
+    @Test
+    void lookupSelectsNoVoidedSpendWhileTheHoldersOfTheAcceptedOneArePaused() {
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+        fixture.runBatches(2);
+        fixture.dropMethods("ledger.submit_certificates");
+        assertThat(submitAt(0, payer.signAgain(payment))).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(1);
+        fixture.gatewayMachines.subList(0, 2).forEach(machine -> machine.pause());
+
+        CallResult<Spend> result = fixture.simulation.await(callback -> fixture.client.findPayment(
+                fixture.getGateway(2),
+                new PaymentLookup(fixture.terminal, payment.spend().paymentId()),
+                GatewayFixture.LONG_TIMEOUT,
+                callback));
+
+        expectFailure(
+                "a lookup takes the silence of two gateways for the absence of another spend",
+                () -> assertThat(result).isNotEqualTo(new CallResult.Success<>(payment.spend())));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2, OTHER_GROUP})
     void lookupSelectsNoVoidedSpendWhileTheAcceptedOneIsInAnOutbox(int gatewayIndex) {

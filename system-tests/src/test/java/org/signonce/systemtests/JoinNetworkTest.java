@@ -143,7 +143,7 @@ class JoinNetworkTest {
                 .getOrThrow();
     }
 
-    /** The node starts, and restarts, before the issuer has announced the reset. */
+    /** That node starts, and it and a running one restart, before the issuer has announced the reset. */
     private static void resetAuthorityWhileANodeIsDown(JoinedOperator operator) throws Exception {
         try (LocalCluster nodes = LocalCluster.attach(operator.directory())) {
             NodeSpec node = nodes.getDeployment().nodes().getLast();
@@ -152,8 +152,11 @@ class JoinNetworkTest {
                     .requireSuccess();
             nodes.startNode(node);
             assertPresentsValidCertificate(node);
-            nodes.restartNode(node);
-            assertPresentsValidCertificate(node);
+            for (NodeSpec restarted :
+                    List.of(node, nodes.getDeployment().nodes().getFirst())) {
+                nodes.restartNode(restarted);
+                assertPresentsValidCertificate(restarted);
+            }
         }
     }
 
