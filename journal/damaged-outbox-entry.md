@@ -18,6 +18,7 @@ An independent tester (a model) broke the first version twice:
 
 **Still open.** A second tester got the refused spend charged in two more ways. A damaged discard at the end of the log is truncated like a torn write, as before this fix. And peers that restart
 copy the record before the check has run. The fix stays, because it also prevents the loss of an accepted payment. Untried: ask the group about each recovered or copied certificate whose payment ID is assigned to another spend.
+A simulated test of the first way did not show the fault.
 
 **Cost.** The peers submit that gateway's backlog a second time. It takes payments, but is not ready until it has copied from both peers, which waits for the end of a spill.
 A gateway without peers still halts, and so does one whose disk reports an I/O error.

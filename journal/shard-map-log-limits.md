@@ -15,3 +15,9 @@ A segment that Ratis has evicted from its cache, beyond the newest six, is repor
 Discarding its disk by itself was rejected: a fault that all nodes share, such as a bad release, would erase every copy.
 
 **Cost.** A small file, `commit-index`, is written every 5 s. 5 MiB more direct memory for each guarantor. Nodes of 0.3.0 cannot store a map over 1 MB.
+
+## The scrub deleted the open segment
+
+An independent tester (a model) slowed a voter's first write to a new segment. The voter then acknowledged entries into a deleted file, and its next start failed.
+The first version of the scrub listed the segments through Ratis, whose listing deletes an open segment of size 0. The scrub now lists the directory itself and skips empty files.
+`RaftRegisterTest.scrubKeepsAnEmptyOpenSegment` shows it.

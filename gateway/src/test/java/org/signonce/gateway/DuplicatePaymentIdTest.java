@@ -2,7 +2,6 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -158,20 +157,6 @@ class DuplicatePaymentIdTest {
 
     @Test
     void refusalOutlastsDamageToTheRecordOfItsDiscard() {
-        assertThat(settleAfterDamagedDiscard(/* hasLaterRecord= */ true)).isEqualTo(3 * PRICE);
-    }
-
-    @Test
-    void refusalOutlastsDamageToADiscardAtTheEndOfTheLog() {
-        long balance = settleAfterDamagedDiscard(/* hasLaterRecord= */ false);
-
-        expectFailure(
-                "a damaged discard at the end of the log is truncated like a torn write",
-                () -> assertThat(balance).isEqualTo(2 * PRICE));
-    }
-
-    /** Returns the merchant's balance. */
-    private long settleAfterDamagedDiscard(boolean hasLaterRecord) {
         dropFingerprintStream();
         fixture.stopLedger();
         assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
@@ -184,16 +169,15 @@ class DuplicatePaymentIdTest {
                 .filter(name -> name.matches("certificates\\..*log"))
                 .toList());
         int discardOffset = disk.getFileSize(segment) - 1;
-        if (hasLaterRecord) {
-            assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
-                    .isEqualTo(PaymentOutcome.ACCEPTED);
-        }
+        assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
         disk.corruptByte(segment, discardOffset);
 
         fixture.restartGateway(2, false);
         fixture.startLedger();
         fixture.runBatches(8);
-        return fixture.getBalance(fixture.merchant);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(3 * PRICE);
     }
 
     private void dropFingerprintStream() {

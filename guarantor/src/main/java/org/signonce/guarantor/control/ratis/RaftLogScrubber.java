@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -47,14 +50,14 @@ record RaftLogScrubber(RaftServer.Division division, RaftDirectory directory) {
         RaftLog log = division.getRaftLog();
         long commitIndex = Math.min(log.getLastCommittedIndex(), log.getFlushIndex());
         int damagedCount = 0;
-        for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(division.getRaftStorage())) {
+        for (Path segment : listFiles()) {
             try {
                 damagedCount += repairSegment(segment, commitIndex) ? 1 : 0;
             } catch (NoSuchFileException _) {
                 // Ratis has renamed or purged the segment since the listing.
             } catch (IOException e) {
                 damagedCount++;
-                LOGGER.error("{} cannot be repaired, and is purged after a later snapshot", segment.getPath(), e);
+                LOGGER.error("{} cannot be repaired, and is purged after a later snapshot", segment, e);
             }
         }
         if (commitIndex > directory.readCommitIndex()) {
@@ -63,9 +66,17 @@ record RaftLogScrubber(RaftServer.Division division, RaftDirectory directory) {
         return damagedCount;
     }
 
-    private boolean repairSegment(LogSegmentPath segment, long commitIndex) throws IOException {
+    /** Ratis's own listing deletes an empty open segment, which the log's writer may have just created. */
+    private List<Path> listFiles() throws IOException {
+        try (Stream<Path> files = Files.list(
+                division.getRaftStorage().getStorageDir().getCurrentDir().toPath())) {
+            return files.filter(file -> file.toFile().length() > 0).toList();
+        }
+    }
+
+    private boolean repairSegment(Path segment, long commitIndex) throws IOException {
         RaftLog log = division.getRaftLog();
-        Matcher name = SEGMENT_NAME.matcher(segment.getPath().toFile().getName());
+        Matcher name = SEGMENT_NAME.matcher(segment.toFile().getName());
         if (!name.matches() || Long.parseLong(name.group(1)) > log.getFlushIndex()) {
             return false;
         }
@@ -83,20 +94,24 @@ record RaftLogScrubber(RaftServer.Division division, RaftDirectory directory) {
             entry.writeDelimitedTo(new CheckedOutputStream(expected, checksum));
             new DataOutputStream(expected).writeInt((int) checksum.getValue());
         }
-        byte[] stored = Arrays.copyOf(Files.readAllBytes(segment.getPath()), expected.size());
+        byte[] stored = Arrays.copyOf(Files.readAllBytes(segment), expected.size());
         if (Arrays.equals(stored, expected.toByteArray())
                 || countReadableEntries(segment) > Math.max(0, lastIndex - startIndex)) {
             return false;
         }
-        Files.write(segment.getPath(), expected.toByteArray(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+        Files.write(segment, expected.toByteArray(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
         return true;
     }
 
     /** Ratis's own reader confirms the damage, so that an intact segment in another encoding is never overwritten. */
-    private int countReadableEntries(LogSegmentPath segment) throws IOException {
+    private int countReadableEntries(Path segment) throws IOException {
+        LogSegmentPath path = LogSegmentPath.matchLogSegment(segment);
+        if (path == null) {
+            throw new NoSuchFileException(segment.toString());
+        }
         return LogSegment.readSegmentFile(
-                segment.getPath().toFile(),
-                segment.getStartEnd(),
+                segment.toFile(),
+                path.getStartEnd(),
                 Log.Appender.bufferByteLimit(division.getRaftServer().getProperties()),
                 Log.CorruptionPolicy.WARN_AND_RETURN,
                 null,

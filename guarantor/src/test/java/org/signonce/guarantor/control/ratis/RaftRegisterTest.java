@@ -217,6 +217,21 @@ class RaftRegisterTest {
         assertThat(damageCounter.getValue()).isGreaterThan(1);
     }
 
+    /** A segment is empty from its creation until its first write. */
+    @Test
+    void scrubKeepsAnEmptyOpenSegment() throws Exception {
+        commitEntryAndAwaitScrub();
+        Path emptySegment = Files.createFile(getFirstSegment().resolveSibling("log_inprogress_100"));
+
+        Counter damageCounter = StorageScrubber.getDamageCounter(environment.getMetrics());
+        for (long repairCount : List.of(1L, 2L)) {
+            damageFirstEntry();
+            waitUntil(() -> damageCounter.getValue() >= repairCount);
+        }
+
+        assertThat(emptySegment).exists();
+    }
+
     @Test
     void repairsACommittedEntryOfItsLastSegment() throws Exception {
         byte[] content = commitEntryAndAwaitScrub();
