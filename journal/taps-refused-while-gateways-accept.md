@@ -8,3 +8,19 @@ on a starved machine, where a second can pass without an acceptance. That cause 
 Letting an acceptance clear the mark failed:
 a success ratio in `FlowControlTest` fell to 0.9889, against its limit of 0.99.
 `PaymentDispatcherTest` shows the bug.
+
+## The cause
+
+`RollingUpgradeTest` failed again with 2 of 1,666 taps refused. A run that printed every failed attempt and the throttle's state showed this sequence about ten times:
+
+1. The shopper aborts a tap. On a slow host its reversal overtakes the payment, which the gateway then answers with `PENDING`.
+2. The gateway counts that answer as a failure, and advises 98 or 99% for one period.
+3. The terminal counted it as an overload too, although the tap was over. For 4 s it followed the advice, and ignored its last acceptance.
+
+A `PENDING` from a slow outbox did the same to the terminal, although the next gateway accepted the tap. That run refused no tap, as expected of a 2% chance for a few dozen taps.
+
+**Fix.** In both SDKs only the outcome of a tap starts the throttling, not that of an attempt. So after its first acceptance, a terminal refuses no tap until a payment fails, whatever the gateways of any release advise.
+
+**Cost.** A terminal whose taps succeed through hedges adds their load until one fails. `FlowControlTest` passes unchanged.
+
+**Tests.** `PaymentDispatcherTest` and `terminal.test.ts`. The failure message of `RollingUpgradeTest` now has the refusals by code, the time of each code's last one, and the restarts.

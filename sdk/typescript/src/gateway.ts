@@ -184,6 +184,7 @@ export class GatewayClient {
   readonly #throttle = new TapThrottle();
   readonly #failedReleaseGateways: Endpoint[] = [];
   #lastLatencyMillis = 0;
+  #isLatencyFromOverload = false;
   #isLastPaymentAccepted = false;
   #lastSpend: Spend | undefined;
 
@@ -263,8 +264,14 @@ export class GatewayClient {
         const sentMillis = performance.now();
         this.#askGateway(gateway, request, deadline).then(
           (outcome) => {
-            if (isTap) this.#recordOutcome(gateway, outcome, performance.now() - sentMillis, deadline);
+            if (isTap && hasCode(outcome, "unavailable", "no_time_bound")) this.router.recordUnavailable(gateway);
+            // The latency of an overtaken gateway would end the hedging that has just saved a payment.
+            else if (isTap && result?.kind !== "accepted")
+              this.#recordLatency(outcome, performance.now() - sentMillis, deadline);
             handleOutcome(gateway, outcome);
+            // Only a failed tap counts: an attempt also fails when another wins.
+            if (isTap && result !== undefined && (isTimeout(result) || hasCode(result, "overloaded")))
+              this.#throttle.recordOverload();
           },
           (error) => {
             result ??= { kind: "pending" };
@@ -273,9 +280,10 @@ export class GatewayClient {
         );
       };
       if (deadline.remainingMillis === 0) return finishAtDeadline();
+      if (this.#isLatencyFromOverload && !this.#throttle.needsAdvice) this.#lastLatencyMillis = 0;
       timers.push(
         setTimeout(finishAtDeadline, deadline.remainingMillis),
-        // Twice the last latency suits a local network and distant sites alike, and ends hedging in an overload.
+        // Twice the last latency suits a local network and distant sites alike, and suspends hedging in an overload.
         setTimeout(startAttempt, Math.max(minHedgeDelayMillis, 2 * this.#lastLatencyMillis)),
       );
       startAttempt();
@@ -345,17 +353,14 @@ export class GatewayClient {
     return outcomes ?? [];
   }
 
-  #recordOutcome(gateway: Endpoint, outcome: PaymentOutcome, latencyMillis: number, deadline: Deadline): void {
-    if (hasCode(outcome, "unavailable", "no_time_bound")) {
-      this.router.recordUnavailable(gateway);
-    } else if (deadline.remainingMillis > 0) {
-      // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times out.
-      this.#lastLatencyMillis = isTimeout(outcome) ? this.#lastLatencyMillis / 2 : latencyMillis;
-      // A refusal is fast. As a latency, it would hedge each payment that an overloaded gateway admits.
-      if (hasCode(outcome, "overloaded") && this.#throttle.needsAdvice)
-        this.#lastLatencyMillis += deadline.remainingMillis;
-    }
-    if (isTimeout(outcome) || hasCode(outcome, "overloaded")) this.#throttle.recordOverload();
+  #recordLatency(outcome: PaymentOutcome, latencyMillis: number, deadline: Deadline): void {
+    if (deadline.remainingMillis === 0) return;
+    this.#isLatencyFromOverload = this.#throttle.needsAdvice;
+    // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times out.
+    this.#lastLatencyMillis = isTimeout(outcome) ? this.#lastLatencyMillis / 2 : latencyMillis;
+    // A refusal is fast. As a latency, it would hedge each payment that an overloaded gateway admits.
+    if (hasCode(outcome, "overloaded") && this.#isLatencyFromOverload)
+      this.#lastLatencyMillis += deadline.remainingMillis;
   }
 
   async #sendPayments(gateway: Endpoint, payments: PaymentRequest[], timeoutMillis: number) {

@@ -254,6 +254,52 @@ test("a tap after repeated refusals for overload is not hedged", async (context)
   assert.equal(transport.getCalls(SUBMIT_WITH_ADVICE).length, 2);
 });
 
+test("hedging resumes once an overload has ended", async (context) => {
+  const replies = [() => [OVERLOADED], () => new Promise(() => {}), () => [ACCEPTED]];
+  const handlers = {
+    [SUBMIT]: () => replies.shift()?.(),
+    [SUBMIT_WITH_ADVICE]: () => ({ outcomes: [OVERLOADED], admitPercent: 100 }),
+  };
+  const { terminal } = await openTerminal(context, handlers, createDirectory(), 1);
+  let nowMillis = performance.now();
+  context.mock.method(performance, "now", () => nowMillis);
+  for (let count = 0; count < 2; count++) await submitTap(terminal);
+
+  nowMillis += 10_000;
+
+  assert.deepEqual(await submitTap(terminal, { timeoutMillis: 10_000 }), ACCEPTED);
+});
+
+test("the late answer of an overtaken gateway does not end hedging", async (context) => {
+  const replies: (() => unknown)[] = [];
+  const { terminal } = await openTerminal(context, { [SUBMIT]: () => replies.shift()?.() }, createDirectory(), 1);
+  let nowMillis = performance.now();
+  context.mock.method(performance, "now", () => nowMillis);
+  const tap = submitTap(terminal);
+  const acceptAfterHedge = async () => {
+    await tap;
+    nowMillis += 20_000;
+    return [ACCEPTED];
+  };
+  const accept = () => [ACCEPTED];
+  replies.push(acceptAfterHedge, accept, () => new Promise(() => {}), accept);
+  await tap;
+  await sleep(0);
+
+  assert.deepEqual(await submitTap(terminal, { timeoutMillis: 10_000 }), ACCEPTED);
+});
+
+test("a failed attempt of an accepted tap does not start throttling", async (context) => {
+  const { terminal } = await openTerminal(context, {
+    [SUBMIT]: answerInOrder({ kind: "pending" }, ACCEPTED, ACCEPTED),
+    [SUBMIT_WITH_ADVICE]: () => ({ outcomes: [ACCEPTED], admitPercent: 5 }),
+  });
+
+  for (let count = 0; count < 2; count++) assert.deepEqual(await submitTap(terminal), ACCEPTED);
+
+  assert.equal(countAdmittedOfThousand(terminal), 1_000);
+});
+
 test("a gateway at which every payment times out neither ends hedging nor throttles taps", async (context) => {
   let nowMillis = 0;
   context.mock.method(performance, "now", () => nowMillis);

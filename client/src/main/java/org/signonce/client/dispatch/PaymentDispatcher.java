@@ -39,6 +39,7 @@ public final class PaymentDispatcher {
     private final long minHedgeDelayMillis;
     private final SequencedMap<GatewayLink, Call> unsentCalls = new LinkedHashMap<>();
     private long lastLatencyMillis;
+    private boolean isLatencyFromOverload;
     private long lastPartitionKey;
     private boolean isLastPaymentAccepted;
     private int remainingRenewalCount;
@@ -123,6 +124,10 @@ public final class PaymentDispatcher {
     public Dispatch dispatch(PaymentRequest request, long deadlineMillis, Consumer<PaymentOutcome> callback) {
         Dispatch dispatch = new Dispatch(request, environment.getMonotonicMillis(), deadlineMillis, outcome -> {
             isLastPaymentAccepted = outcome.isAccepted();
+            // Only a failed tap counts: an attempt also fails when another wins, or when its tap is aborted.
+            if (outcome.indicatesOverload() && request.credential() != null) {
+                throttle.recordOverload();
+            }
             callback.accept(outcome);
         });
         lastPartitionKey = request.payment().spend().partitionKey();
@@ -155,6 +160,35 @@ public final class PaymentDispatcher {
         }
     }
 
+    /** Twice the last latency suits a local network and distant sites alike, and suspends hedging in an overload. */
+    private long computeHedgeDelayMillis() {
+        if (isLatencyFromOverload && !throttle.needsAdvice()) {
+            lastLatencyMillis = 0;
+        }
+        return Math.max(minHedgeDelayMillis, 2 * lastLatencyMillis);
+    }
+
+    private void recordLatency(Dispatch dispatch, PaymentOutcome outcome, long latencyMillis) {
+        if (dispatch.isAccepted) {
+            // The latency of an overtaken gateway would end the hedging that has just saved a payment.
+            return;
+        }
+        isLatencyFromOverload = throttle.needsAdvice();
+        if (isTimeout(outcome)) {
+            // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times out.
+            lastLatencyMillis /= 2;
+        } else if (outcome.refusal() == RefusalCode.OVERLOADED && isLatencyFromOverload) {
+            // A refusal is fast. As a latency, it would hedge each payment that an overloaded gateway admits.
+            lastLatencyMillis = dispatch.deadlineMillis - dispatch.startMillis;
+        } else {
+            lastLatencyMillis = latencyMillis;
+        }
+    }
+
+    private static boolean isTimeout(PaymentOutcome outcome) {
+        return outcome.indicatesOverload() && outcome.refusal() != RefusalCode.OVERLOADED;
+    }
+
     /** Reports those of the first {@code attemptCount} gateways of {@code dispatch} that have been silent. */
     private void recordSilence(Dispatch dispatch, int attemptCount) {
         for (int index = 0; index < attemptCount; index++) {
@@ -169,9 +203,6 @@ public final class PaymentDispatcher {
                 router.listKeptLinks().forEach(link -> link.recordSilence(dispatch.startMillis));
             }
             recordSilence(dispatch, dispatch.gateways.size());
-        }
-        if (dispatch.request.credential() != null) {
-            throttle.recordOverload();
         }
         dispatch.finish(dispatch.request.credential() == null ? PaymentOutcome.PENDING : PaymentOutcome.TIMED_OUT);
     }
@@ -200,8 +231,7 @@ public final class PaymentDispatcher {
                         PaymentRequest.MAX_TIMEOUT_MILLIS)));
             }
             unansweredCount = requests.size();
-            // Twice the last latency suits a local network and distant sites alike, and ends hedging in an overload.
-            scheduleTimer(sentMillis, sentMillis + Math.max(minHedgeDelayMillis, 2 * lastLatencyMillis));
+            scheduleTimer(sentMillis, sentMillis + computeHedgeDelayMillis());
             if (throttle.needsAdvice()) {
                 client.submitPaymentsWithAdvice(link.endpoint, requests, throttle, this::handleOutcome);
             } else {
@@ -250,25 +280,16 @@ public final class PaymentDispatcher {
             long nowMillis = environment.getMonotonicMillis();
             RefusalCode refusal = outcome.refusal();
             boolean isUnavailable = refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.NO_TIME_BOUND;
-            boolean isTimeout = outcome.indicatesOverload() && refusal != RefusalCode.OVERLOADED;
             boolean isLate = nowMillis >= dispatch.deadlineMillis;
             if (isUnavailable) {
                 link.recordUnavailable();
             } else if (nowMillis < dispatch.deadlineMillis + LATE_REPLY_MILLIS) {
                 link.recordAnswer();
-                // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times
-                // out.
-                lastLatencyMillis = isTimeout ? lastLatencyMillis / 2 : nowMillis - sentMillis;
-                if (refusal == RefusalCode.OVERLOADED && throttle.needsAdvice()) {
-                    // A refusal is fast. As a latency, it would hedge each payment that an overloaded gateway admits.
-                    lastLatencyMillis = dispatch.deadlineMillis - dispatch.startMillis;
-                }
+                recordLatency(dispatch, outcome, nowMillis - sentMillis);
             }
-            if (isTimeout && dispatch.isAccepted && link.endpoint.equals(dispatch.gateways.getFirst())) {
+            if (isTimeout(outcome) && dispatch.isAccepted && link.endpoint.equals(dispatch.gateways.getFirst())) {
                 // Another gateway had capacity, so the advice of this one concerns only its own fault.
                 throttle.recordAdvice(AdvisedOutcomes.ADMIT_ALL);
-            } else if (outcome.indicatesOverload() && dispatch.request.credential() != null) {
-                throttle.recordOverload();
             }
             if (dispatch.isFinished) {
                 return;

@@ -3,9 +3,12 @@ package org.signonce.client.terminal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.dispatch.PaymentDispatcher;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
@@ -141,6 +144,63 @@ class PaymentDispatcherTest {
         assertThat(gateways.submissions).hasSize(1);
     }
 
+    @Test
+    void hedgesAgainOnceAnOverloadHasEnded() {
+        gateways.paymentOutcome = OVERLOADED;
+        dispatchPayment();
+        dispatchPayment();
+        gateways.paymentOutcome = PaymentOutcome.ACCEPTED;
+        fixture.runMillis(2 * AdvisedOutcomes.VALIDITY_MILLIS);
+
+        fixture.getMachine(fixture.selectGateway()).pause();
+
+        assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void keepsHedgingAfterTheLateAnswerOfAnOvertakenGateway() {
+        gateways.delayByGateway.put(fixture.selectGateway(), Duration.ofMillis(200));
+        dispatchPayment();
+
+        fixture.getMachine(fixture.selectGateway()).pause();
+
+        assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    /** A gateway answers {@code PENDING} if the reversal of an aborted tap overtakes its payment. */
+    @Test
+    void abortedTapDoesNotStartThrottling() {
+        gateways.admitPercent = 20;
+        gateways.paymentOutcome = PaymentOutcome.PENDING;
+        delayAllGateways(50);
+        PaymentDispatcher.Dispatch aborted = startPayment(_ -> {});
+        fixture.runMillis(20);
+        aborted.cancel();
+        fixture.runMillis(100);
+        gateways.paymentOutcome = PaymentOutcome.ACCEPTED;
+
+        dispatchPayment();
+
+        assertThat(countAdmittedOfThousand()).isEqualTo(1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100})
+    void failedHedgeOfAnAcceptedTapDoesNotStartThrottling(long hedgeLatencyMillis) {
+        gateways.admitPercent = 20;
+        gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.QUORUM_UNAVAILABLE);
+        delayAllGateways(hedgeLatencyMillis);
+        gateways.outcomeByGateway.put(fixture.selectGateway(), PaymentOutcome.ACCEPTED);
+        gateways.delayByGateway.put(fixture.selectGateway(), Duration.ofMillis(150));
+        assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.ACCEPTED);
+        gateways.paymentOutcome = PaymentOutcome.ACCEPTED;
+        delayAllGateways(0);
+
+        dispatchPayment();
+
+        assertThat(countAdmittedOfThousand()).isEqualTo(1_000);
+    }
+
     private long countAdmittedOfThousand() {
         return IntStream.range(0, 1_000).filter(_ -> dispatcher.tryAdmitTap()).count();
     }
@@ -151,11 +211,14 @@ class PaymentDispatcherTest {
 
     /** Also waits for late answers. */
     private PaymentOutcome dispatchPayment() {
-        var request = PaymentRequest.ofTerminal(
-                fixture.credential, fixture.payment, fixture.payment.spend().amount(), TIMEOUT_MILLIS);
-        PaymentOutcome outcome = fixture.simulation.await(callback ->
-                dispatcher.dispatch(request, fixture.environment.getMonotonicMillis() + TIMEOUT_MILLIS, callback));
+        PaymentOutcome outcome = fixture.simulation.await(this::startPayment);
         fixture.runMillis(2 * TIMEOUT_MILLIS);
         return outcome;
+    }
+
+    private PaymentDispatcher.Dispatch startPayment(Consumer<PaymentOutcome> callback) {
+        var request = PaymentRequest.ofTerminal(
+                fixture.credential, fixture.payment, fixture.payment.spend().amount(), TIMEOUT_MILLIS);
+        return dispatcher.dispatch(request, fixture.environment.getMonotonicMillis() + TIMEOUT_MILLIS, callback);
     }
 }
