@@ -15,7 +15,7 @@
 | Before | 0.03 | 0.20 | 0.34 | 0.50 | 0.74 |
 | A prototype of the fix, the worst of four seeds | 0.38 | 0.85 | 1 | 1 | |
 
-**Cost.** After a stall, reversals are up to 2.5 s later, at most once in 12.5 s. The fix was not measured on real processes at capacity.
+**Cost.** After a stall, reversals are up to 2.5 s later [while payments fail](pause-delayed-reversals.md), at most once in 12.5 s. The fix was not measured on real processes at capacity.
 
 **Tests.** `FlowControlTest`, `PaymentDispatcherTest` and `terminal.test.ts`.
 

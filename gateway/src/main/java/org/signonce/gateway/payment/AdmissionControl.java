@@ -54,6 +54,7 @@ public final class AdmissionControl {
     private long queuedUntilMillis = Long.MIN_VALUE;
     private long yieldingUntilMillis = Long.MIN_VALUE;
     private long refusingUntilMillis = Long.MIN_VALUE;
+    private long failingUntilMillis = Long.MIN_VALUE;
     private long recoveringUntilMillis = Long.MIN_VALUE;
 
     /**
@@ -84,9 +85,9 @@ public final class AdmissionControl {
                 || getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
     }
 
-    /** Returns whether payments are short of capacity in the first seconds after a backlog, before any advice applies. */
+    /** Returns whether payments are failing in the first seconds after a backlog, before any advice applies. */
     public boolean isRecovering() {
-        return environment.getMonotonicMillis() < recoveringUntilMillis && isCongested();
+        return environment.getMonotonicMillis() < Math.min(recoveringUntilMillis, failingUntilMillis) && isCongested();
     }
 
     /** Returns whether payments have become slower, which precedes {@link #isCongested}. */
@@ -172,6 +173,7 @@ public final class AdmissionControl {
             return;
         }
         if (outcome.indicatesOverload()) {
+            failingUntilMillis = nowMillis + MEMORY_MILLIS;
             yieldingUntilMillis = nowMillis + MAX_HARMLESS_WAIT_MILLIS;
         }
         if (outcome.refusal() == RefusalCode.OVERLOADED) {

@@ -181,6 +181,7 @@ final class ReversalSubmitter {
     private final class PartitionQueue {
         private final SequencedSet<Reversal> reversals = new LinkedHashSet<>();
         private long nextBatchMillis = environment.getMonotonicMillis();
+        private long nextRecoveryBatchMillis = nextBatchMillis;
         private int maxBatchSize = ReversalLimits.BATCH_SIZE;
         private int batchCount;
         private boolean isScheduled;
@@ -205,6 +206,16 @@ final class ReversalSubmitter {
         }
 
         private void startBatch() {
+            long nowMillis = environment.getMonotonicMillis();
+            isScheduled = false;
+            nextBatchMillis = nowMillis + ReversalLimits.BATCH_INTERVAL.toMillis();
+            if (dependencies.admission().isRecovering()) {
+                if (nowMillis < nextRecoveryBatchMillis) {
+                    scheduleBatch();
+                    return;
+                }
+                nextRecoveryBatchMillis = nowMillis + ReversalLimits.RECOVERY_BATCH_INTERVAL.toMillis();
+            }
             List<Item> items = new ArrayList<>();
             maxBatchSize = Math.clamp(computeNextBatchSize(), ReversalLimits.MIN_BATCH_SIZE, ReversalLimits.BATCH_SIZE);
             while (items.size() < maxBatchSize && !reversals.isEmpty()) {
@@ -220,11 +231,6 @@ final class ReversalSubmitter {
             environment.offload(
                     () -> signOperations(items),
                     operations -> submitOperations(operations, () -> fetchDetails(items, onAnswered)));
-            isScheduled = false;
-            Duration interval = dependencies.admission().isRecovering()
-                    ? ReversalLimits.RECOVERY_BATCH_INTERVAL
-                    : ReversalLimits.BATCH_INTERVAL;
-            nextBatchMillis = environment.getMonotonicMillis() + interval.toMillis();
             scheduleBatch();
         }
     }
