@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,6 +49,7 @@ class RollingUpgradeTest {
     private final Path directory =
             Path.of("target", "clusters", getClass().getSimpleName()).toAbsolutePath();
     private final Path clusterDirectory = directory.resolve("cluster");
+    private final List<String> restarts = new CopyOnWriteArrayList<>();
     private int runCount;
 
     Release getRelease() {
@@ -123,7 +125,10 @@ class RollingUpgradeTest {
 
         assertThat(report.violations()).isEmpty();
         assertThat(report.unsettled()).isZero();
-        assertThat(report.accepted()).as(report.formatText()).isPositive().isEqualTo(report.attempted());
+        assertThat(report.accepted())
+                .as("%s%s%nRestarts: %s", report.formatText(), report.counters(), restarts)
+                .isPositive()
+                .isEqualTo(report.attempted());
         assertThat(report.conflictProbes()).isPositive();
     }
 
@@ -154,6 +159,7 @@ class RollingUpgradeTest {
             task = context.startTask(() -> {
                 while (!isStopping && !remainingNodes.isEmpty()) {
                     NodeSpec node = remainingNodes.remove();
+                    restarts.add(node.name() + " at timeMillis=" + System.currentTimeMillis());
                     assertThat(NodeProbe.fetchVersion(node)).isNotEqualTo(ReleaseVersion.CURRENT);
                     CommandResult.runCommand("cluster", "restart", node.name(), "--cluster", clusterDirectory)
                             .requireSuccess();

@@ -305,6 +305,7 @@ final class TapDriver implements TerminalListener {
         } else if (refusal != null) {
             state.recorder().getStatistics(scheduledNanos).recordRefused();
             counters.increment("refusal." + refusal.name().toLowerCase(Locale.ROOT));
+            counters.add("max_refusal_time_ms." + refusal.getExternalName(), environment.getWallMillis());
         }
     }
 

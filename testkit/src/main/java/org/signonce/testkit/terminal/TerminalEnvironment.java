@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.GatewayMethods;
@@ -104,6 +105,11 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
             if (!isConnected && result instanceof CallResult.Success) {
                 context.listener().onRequestsSent(itemCount);
             }
+            if (isPayment(method) && result instanceof CallResult.Success<R>(R reply)) {
+                countRefusals(
+                        endpoint,
+                        reply instanceof AdvisedOutcomes advised ? advised.outcomes() : (List<PaymentOutcome>) reply);
+            }
             callback.accept(result);
         });
     }
@@ -182,6 +188,15 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
 
     private static boolean isPaymentOrReversal(Method<?, ?> method) {
         return isPayment(method) || method.id() == GatewayMethods.REVERSE_PAYMENTS.id();
+    }
+
+    private void countRefusals(Endpoint gateway, List<PaymentOutcome> outcomes) {
+        for (PaymentOutcome outcome : outcomes) {
+            RefusalCode refusal = outcome.refusal();
+            if (refusal != null) {
+                context.listener().countEvent("gateway_refusal." + refusal.getExternalName() + "." + gateway);
+            }
+        }
     }
 
     private void runUnlessStopped(Runnable task) {
