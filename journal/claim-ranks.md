@@ -11,7 +11,7 @@ an acquirer that the issuer has registered. The second receipt covers the signat
 
 **Rejected.** Signing every bundle costs a second hash of all traffic for a case that needs 2k-n colluders. The acquirer's CA on the ledger would not cover relays.
 
-**Cost.** Methods 304 and 602, and a second submission of each bundle with a claim. A relayed claim needs a ledger of 0.4.0 to leave the outbox.
+**Cost.** Methods 304 and 602, and a second submission of each bundle with a claim. A relayed claim needs a ledger of 0.4.0 to leave the outbox. Until then each attempt costs its relay until the next probe, and the bundle moves behind the others, which still settle.
 
 **Tests.** `ClaimTest`, `CutOffGatewayTest.relayedClaimRanksFirst`.
 

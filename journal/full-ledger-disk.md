@@ -29,3 +29,8 @@ Requiring the approval for every registration was rejected: programs that follow
 
 **Regression.** The first version charged a submission that issues money to a new account and then spends it, so the benchmark could not fund 1.6 million wallets. An independent tester (a model) found that.
 Test: `accountThatItsOwnSubmissionFundsNeedsNoBudget`.
+
+**Two exemptions were too wide.** A model found them by reading. Any `Issue` of the issuer in a submission exempted every later operation of its account, although anybody can repeat an issue, and a refused one funds nothing.
+An issue now counts only if it fits the partition's limit, and only for what money exempts. A revoked or replaced reversal key, which a thief may hold, was exempt for ever; now only the current one is.
+The check precedes the log, so no replay changes. While the budget is spent, the repetition of a revocation gets `UNAVAILABLE`.
+Tests: `refusedIssueExemptsNoAccountFromTheBudget`, `issueThatAnEarlierOneDisplacesExemptsNoAccountFromTheBudget`, `replayedIssueExemptsOnlyWhatMoneyExempts`, `formerReversalKeyIsNotExemptFromTheBudget`.

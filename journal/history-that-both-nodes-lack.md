@@ -19,3 +19,6 @@ and a switch of every pointer that a running query holds.
 those releases wrote other bytes, so the comparison refuses it. Damage after the mirror's snapshot, the only case that one fault causes, does not replay that part.
 
 **Tests.** `ArchiveAndRepairTest`, and `AcquirerActivationTest.gapInConvertedHistoryIsLeftToARestart` for the comparison.
+
+**Two absent archives** do not make the primary derive the whole history into its data directory: the old log is in the archives too, so the replay fails at its first record.
+A log that is still wholly local is short, and a repair stops once `disk_space` is `reserved`. Test: `absenceOfBothArchivesAddsNoOldHistoryToTheDataDirectory`.

@@ -18,3 +18,6 @@ The markers are in the same column family as the keys, because another family wo
 caught up. A primary of 0.3.0, and a node that asks one, still trust the old index.
 
 **Tests.** `PointerIndexTest.givesNoAnswerAfterItHasLostATable` and `indexOfAnEarlierReleaseIsBuiltAgain`; `PaymentIndexTest`.
+
+**A restart before the primary's first snapshot**, which is due after a minute, also builds the payment index again. That start replays the log from genesis into a new lineage, and the index holds pointers into the old one.
+It covers at most that minute. Later restarts keep the index.

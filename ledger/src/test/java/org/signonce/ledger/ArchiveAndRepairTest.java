@@ -111,6 +111,20 @@ class ArchiveAndRepairTest {
         assertHistoryHolds();
     }
 
+    /** The log is in the archives too, so nothing can be derived from it. */
+    @Test
+    void absenceOfBothArchivesAddsNoOldHistoryToTheDataDirectory() {
+        List<String> archivedFiles = listHistoryFiles(primary.getSecondDisk());
+        ledger.machines.forEach(machine -> machine.getSecondDisk().setAbsent(true));
+
+        ledger.client.getSpendStatus(receipts.keySet().iterator().next(), _ -> {});
+        ledger.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(primary.getDisk().listFiles())
+                .doesNotContainAnyElementsOf(archivedFiles)
+                .noneMatch(name -> name.contains("staged"));
+    }
+
     /** Afterward the peer loses everything, so that the repaired copy is the only one. */
     @ParameterizedTest
     @CsvSource({"0, false", "1, false", "0, true", "1, true"})

@@ -197,6 +197,57 @@ class FullDiskTest {
     }
 
     @Test
+    void refusedIssueExemptsNoAccountFromTheBudget() {
+        setCapacity(ledger.getPrimary(0), 300 << 20);
+
+        assertUnavailable(
+                signIssue(merchant, Long.MAX_VALUE / 2),
+                ledger.client.signOperation(new Operation.Transfer(lock.owner(), 1), merchant));
+    }
+
+    @Test
+    void issueThatAnEarlierOneDisplacesExemptsNoAccountFromTheBudget() {
+        setCapacity(ledger.getPrimary(0), 300 << 20);
+
+        assertUnavailable(
+                signIssue(lock.ownerKey(), Long.MAX_VALUE / 3),
+                signIssue(merchant, Long.MAX_VALUE / 3),
+                ledger.client.signOperation(new Operation.Transfer(lock.owner(), 1), merchant));
+    }
+
+    @Test
+    void replayedIssueExemptsOnlyWhatMoneyExempts() {
+        SignedOperation issue = signIssue(merchant, 1);
+        ledger.submit(issue);
+        setCapacity(ledger.getPrimary(0), 300 << 20);
+        var note = new Operation.AddNote(ledger.keys.createKey().getPublicKey(), Hash.ZERO, "text");
+
+        assertUnavailable(issue, ledger.client.signOperation(note, merchant));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerReversalKeyIsNotExemptFromTheBudget(boolean isReplaced) {
+        SigningKey identityKey = ledger.keys.createKey();
+        SigningKey reversalKey = ledger.keys.createKey();
+        ledger.apply(
+                new Operation.RegisterAcquirer(identityKey.getPublicKey(), reversalKey.getPublicKey()),
+                ledger.keys.issuerKey);
+        setCapacity(ledger.getPrimary(0), 300 << 20);
+        var transfer = new Operation.Transfer(lock.owner(), 1);
+        assertThat(ledger.submit(transfer, reversalKey).outcome()).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
+
+        if (isReplaced) {
+            ledger.apply(
+                    new Operation.RotateReversalKey(reversalKey.getPublicKey(), merchant.getPublicKey()), identityKey);
+        } else {
+            ledger.apply(new Operation.RevokeReversalKey(), reversalKey);
+        }
+
+        assertUnavailable(ledger.client.signOperation(transfer, reversalKey));
+    }
+
+    @Test
     void registrationBeyondTheLimitWaitsUntilThatIsRaised() {
         var registration = new Operation.RegisterReversalKey(merchant.getPublicKey());
         SignedOperation first = ledger.client.signOperation(registration, ledger.keys.createKey());
@@ -210,6 +261,17 @@ class FullDiskTest {
         assertThat(ledger.submit(first)).isEqualTo(decision);
         setMerchantLimit(2);
         assertThat(ledger.submit(second).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    private SignedOperation signIssue(SigningKey account, long amount) {
+        return ledger.client.signOperation(new Operation.Issue(account.getPublicKey(), amount), ledger.keys.issuerKey);
+    }
+
+    private void assertUnavailable(SignedOperation... operations) {
+        var client = new LedgerClient(ledger.clientEnvironment, ledger.directory, Duration.ZERO);
+        assertThat(ledger.<List<Decision>>tryCall(callback -> client.submitOperations(List.of(operations), callback)))
+                .asString()
+                .contains("UNAVAILABLE");
     }
 
     private void setMerchantLimit(int accountCount) {

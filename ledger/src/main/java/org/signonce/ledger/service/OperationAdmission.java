@@ -76,9 +76,8 @@ final class OperationAdmission {
             return "the ledger has reached max_merchant_accounts=" + maxMerchantAccounts
                     + describeRemedy(operations.getFirst());
         }
-        List<SignedOperation> unfunded = isFromAcquirer
-                ? List.of()
-                : view.listUnfunded(operations, partition.getParameters().issuerKey());
+        List<SignedOperation> unfunded =
+                isFromAcquirer ? List.of() : partition.getState().listUnfunded(operations);
         // One stored operation puts its whole submission into the log.
         return unfunded.isEmpty() || tryCharge(submissionBytes + (long) RECORD_BYTES * unfunded.size())
                 ? null

@@ -67,6 +67,10 @@ final class OperationRunner {
         return issuedTotal;
     }
 
+    long getIssuableAmount() {
+        return maxIssuedTotal - issuedTotal;
+    }
+
     Decision run(SignedOperation signed) {
         PublicKey signer = signed.signer();
         return switch (signed.operation()) {
@@ -175,7 +179,7 @@ final class OperationRunner {
     }
 
     private Outcome issue(SignedOperation signed, Operation.Issue issue) {
-        if (issue.amount() > maxIssuedTotal - issuedTotal) {
+        if (issue.amount() > getIssuableAmount()) {
             return Outcome.LIMIT_EXCEEDED;
         }
         issuedTotal += issue.amount();

@@ -92,6 +92,12 @@ public final class PartitionState {
         return new ReleasedTaps(data);
     }
 
+    /** See {@link UnfundedOperations}. */
+    public List<SignedOperation> listUnfunded(List<SignedOperation> operations) {
+        return new UnfundedOperations(data, parameters.issuerKey(), operationRunner.getIssuableAmount())
+                .listUnfunded(operations);
+    }
+
     public Rules getRules() {
         return data.rules();
     }

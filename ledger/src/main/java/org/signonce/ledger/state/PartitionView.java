@@ -119,11 +119,6 @@ public final class PartitionView {
         return (long) MERCHANT_ACCOUNT_BYTES * data.acquirers().getAccountCount();
     }
 
-    /** See {@link UnfundedOperations}. */
-    public List<SignedOperation> listUnfunded(List<SignedOperation> operations, PublicKey issuerKey) {
-        return new UnfundedOperations(data, issuerKey).listUnfunded(operations);
-    }
-
     /** Returns whether the issuer has registered the acquirer whose current or earlier key is {@code reversalKey}. */
     public boolean isRegisteredKey(PublicKey reversalKey) {
         return data.acquirers().isRegistered(reversalKey);

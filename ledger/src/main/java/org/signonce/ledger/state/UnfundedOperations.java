@@ -9,17 +9,26 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.PublicKey;
 
-/** Recognizes the operations that the ledger may have to store although their signer has neither money nor the issuer's authority. */
-record UnfundedOperations(PartitionData data, PublicKey issuerKey) {
-    /** An account counts as funded after an issue to it among {@code operations}. */
+/**
+ * Recognizes the operations that the ledger may have to store although their signer has neither money nor the issuer's authority.
+ *
+ * @param issuableAmount what this partition can still issue
+ */
+record UnfundedOperations(PartitionData data, PublicKey issuerKey, long issuableAmount) {
+    /** An account has held money after an issue to it among {@code operations} that is within {@code issuableAmount}. */
     List<SignedOperation> listUnfunded(List<SignedOperation> operations) {
         Set<PublicKey> issuedAccounts = new HashSet<>();
         List<SignedOperation> unfunded = new ArrayList<>();
+        long remainingAmount = issuableAmount;
         for (SignedOperation signed : operations) {
             if (signed.operation() instanceof Operation.Issue issue
                     && signed.signer().equals(issuerKey)) {
-                issuedAccounts.add(issue.account());
-            } else if (!issuedAccounts.contains(signed.signer()) && isUnfunded(signed, operations.size() == 1)) {
+                // A repeated issue takes nothing, so after one that does not fit, the remaining amount is unknown.
+                remainingAmount = issue.amount() <= remainingAmount ? remainingAmount - issue.amount() : -1;
+                if (remainingAmount >= 0) {
+                    issuedAccounts.add(issue.account());
+                }
+            } else if (isUnfunded(signed, issuedAccounts, operations.size() == 1)) {
                 unfunded.add(signed);
             }
         }
@@ -27,17 +36,18 @@ record UnfundedOperations(PartitionData data, PublicKey issuerKey) {
     }
 
     /** @param isAlone whether {@code signed} is the only operation of its submission */
-    private boolean isUnfunded(SignedOperation signed, boolean isAlone) {
+    private boolean isUnfunded(SignedOperation signed, Set<PublicKey> issuedAccounts, boolean isAlone) {
         PublicKey signer = signed.signer();
         Acquirers acquirers = data.acquirers();
-        if (acquirers.isRegistered(signer) || acquirers.findByIdentityKey(signer) != null) {
+        if ((acquirers.isRegistered(signer) && !acquirers.isRevoked(signer))
+                || acquirers.findByIdentityKey(signer) != null) {
             return false;
         }
         return switch (signed.operation()) {
             case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _ ->
-                !data.accounts().hasHeldMoney(signer);
+                !hasHeldMoney(signer, issuedAccounts);
             case Operation.MoveReturns move -> !data.returns().isCollecting(signer, move.committeeId());
-            case Operation.AddNote note -> !data.accounts().hasHeldMoney(note.account());
+            case Operation.AddNote note -> !hasHeldMoney(note.account(), issuedAccounts);
             // Anyone can void an invented spend of another's lock to their own account.
             case Operation.Reverse(Spend spend) ->
                 !signer.equals(spend.owner())
@@ -59,5 +69,9 @@ record UnfundedOperations(PartitionData data, PublicKey issuerKey) {
                     Operation.SetMinBond _,
                     Operation.SetMinQuorumOverlap _ -> false;
         };
+    }
+
+    private boolean hasHeldMoney(PublicKey account, Set<PublicKey> issuedAccounts) {
+        return issuedAccounts.contains(account) || data.accounts().hasHeldMoney(account);
     }
 }
