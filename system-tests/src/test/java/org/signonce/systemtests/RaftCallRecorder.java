@@ -3,11 +3,14 @@ package org.signonce.systemtests;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
@@ -20,6 +23,7 @@ import org.signonce.runtime.rpc.OrganizationTrust;
 final class RaftCallRecorder implements Network {
     private final Network network;
     private final Queue<Long> supportedLogIndexes = new ConcurrentLinkedQueue<>();
+    private final Set<Endpoint> lineageRefusers = ConcurrentHashMap.newKeySet();
     private volatile long maxReplicatedIndex = -1;
     private volatile boolean hasLed;
 
@@ -35,6 +39,10 @@ final class RaftCallRecorder implements Network {
     /** Returns the highest log index that this peer has sent as a leader, or -1. */
     long getMaxReplicatedIndex() {
         return maxReplicatedIndex;
+    }
+
+    boolean wasLineageRefusedBy(Endpoint node) {
+        return lineageRefusers.contains(node);
     }
 
     boolean hasLed() {
@@ -54,6 +62,11 @@ final class RaftCallRecorder implements Network {
                     && result instanceof CallResult.Success<R>(RequestVoteReplyProto reply)
                     && reply.getServerReply().getSuccess()) {
                 supportedLogIndexes.add(election.getCandidateLastEntry().getIndex());
+            }
+            if (method.name().equals("shard_map.join_lineage")
+                    && result instanceof CallResult.Failure<R> failure
+                    && failure.code() == ErrorCode.FAILED_PRECONDITION) {
+                lineageRefusers.add(endpoint);
             }
             callback.accept(result);
         });

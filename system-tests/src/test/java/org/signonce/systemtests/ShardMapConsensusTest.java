@@ -274,6 +274,32 @@ class ShardMapConsensusTest {
         }
     }
 
+    /** Both maps list n3, and the second recovery omits a majority of the first one's voters. */
+    @Test
+    void leaderFromBeforeASecondTotalLossHaltsNoRecoveredNode() throws Exception {
+        try (var group = new ShardMapGroup(directory, 4)) {
+            group.initializeAfterTotalLoss(0, 1, 2, 3);
+            group.startNodes(0, 1, 2, 3);
+            group.waitForVoters(0, 1, 2, 3);
+            group.stopNodes(0, 1, 2, 3);
+            group.initializeAfterTotalLoss(group.getNodes().subList(3, 4), 3);
+            group.startNodes(3);
+            ShardMapGroup.Peer recovered = group.getPeer(3);
+
+            group.startNodes(0, 1, 2);
+
+            waitUntil(
+                    "n3 halts, or refuses the earlier leader",
+                    () -> recovered.environment().isStopped()
+                            || IntStream.range(0, 3)
+                                    .anyMatch(index -> group.getPeer(index)
+                                            .calls()
+                                            .wasLineageRefusedBy(
+                                                    group.getNodes().get(3).endpoint())));
+            assertThat(recovered.environment().isStopped()).isFalse();
+        }
+    }
+
     @Test
     void everyDiskCanBeReplacedInTurnUnderANewPeerId() throws Exception {
         try (var group = new ShardMapGroup(directory, 4)) {

@@ -7,7 +7,7 @@ import org.signonce.protocol.codec.Encodable;
 /**
  * States whether the shard map of the operator {@code organization} has more than one voter, as far as the sender knows.
  *
- * @param lineageId 0, or the random ID of the map that a recovery from a total loss has created
+ * @param lineageId 0, or the ID of the map that a recovery from a total loss has created
  */
 public record GrowthReport(String organization, long lineageId, boolean hasGrown) implements Encodable {
     private static final int MAX_ORGANIZATION_BYTES = 255;

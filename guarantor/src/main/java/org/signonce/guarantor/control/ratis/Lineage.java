@@ -5,13 +5,14 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
- * Tells the Raft history that a recovery from a total loss starts from all earlier ones. Its ID is the random disk ID of the
- * node that starts it. The leader gives it to each node before it uses that node.
+ * Tells the Raft history that a recovery from a total loss starts from all earlier ones. Its ID is the version of its first
+ * map, the time of the recovery, so a later lineage has a higher ID. The leader gives it to each node before it uses that node.
  */
 final class Lineage {
     /** The lineage of an operator that has never recovered, and of a disk that has no history yet. */
@@ -19,7 +20,7 @@ final class Lineage {
 
     private static final Codec<Long> CODEC = new Codec<>(ByteWriter::writeLong, ByteReader::readLong);
 
-    /** Succeeds if the node belongs to this lineage from now on. A node with another history halts. */
+    /** Succeeds if the node belongs to this lineage from now on. A node with an earlier history halts. */
     static final Method<Long, Empty> JOIN =
             new Method<>(206, "shard_map.join_lineage", Access.SAME_ORGANIZATION, CODEC, Empty.CODEC);
 
@@ -42,6 +43,13 @@ final class Lineage {
                         JOIN,
                         (_, leadersId, responder) -> register.countVoters(result -> {
                             if (result instanceof CallResult.Success<Long>(Long voterCount) && leadersId != getId()) {
+                                if (leadersId < getId()) {
+                                    responder.fail(
+                                            ErrorCode.FAILED_PRECONDITION,
+                                            "lineage_id=%d precedes this node's lineage_id=%d"
+                                                    .formatted(leadersId, getId()));
+                                    return;
+                                }
                                 if (getId() != ORIGINAL_ID || voterCount > 0) {
                                     environment.halt(
                                             "this disk is from before the operator's recovery from a total loss; empty the data directory and run 'signonce init'",

@@ -99,8 +99,7 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
      */
     public static void initializeRecovery(Storage storage, ShardMap map, String nodeId, RandomGenerator random) {
         if (map.nodes().getFirst().nodeId().equals(nodeId)) {
-            long diskId = random.nextLong(1, Long.MAX_VALUE);
-            new PeerIdentity(diskId, map, diskId).save(storage);
+            new PeerIdentity(random.nextLong(1, Long.MAX_VALUE), map, map.version()).save(storage);
         } else {
             initializeJoining(storage, random);
         }
