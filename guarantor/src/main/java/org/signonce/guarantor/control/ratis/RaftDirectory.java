@@ -1,13 +1,18 @@
 package org.signonce.guarantor.control.ratis;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.production.LocalDisk;
+import org.signonce.runtime.storage.DiskFile;
 import org.signonce.runtime.storage.MissingDataException;
 
 /**
@@ -37,28 +42,47 @@ record RaftDirectory(Path root, UUID groupId) {
         }
     }
 
-    /** Returns an index through which the log was committed and durable, or -1 if the file is missing or damaged. */
-    long readCommitIndex() {
+    /** Returns the {@link AcknowledgedIndex}, or -1 if its file is missing or damaged. */
+    long readAcknowledgedIndex() {
         try {
-            String content = Files.readString(getCommitIndexFile());
+            String content = Files.readString(getIndexFile());
             long index = Long.parseLong(content.substring(content.lastIndexOf(' ') + 1));
-            return content.equals(formatCommitIndex(index)) ? index : -1;
+            return content.equals(formatIndex(index)) ? index : -1;
         } catch (IOException | NumberFormatException _) {
             return -1;
         }
     }
 
-    void writeCommitIndex(long index) {
-        AtomicFiles.writePrivate(getCommitIndexFile(), formatCommitIndex(index));
+    /** Overwrites an existing file within one sector, which takes one fsync. */
+    void writeAcknowledgedIndex(long index) throws IOException {
+        String content = formatIndex(index);
+        if (getIndexFile().toFile().length() == content.length()) {
+            Files.writeString(getIndexFile(), content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+        } else {
+            AtomicFiles.writePrivate(getIndexFile(), content);
+        }
     }
 
-    /** Returns the format version, the complement of {@code index} as its checksum, and {@code index}. */
-    private static String formatCommitIndex(long index) {
-        return "1 " + ~index + " " + index;
+    /** Reads past the page cache, where the file system has direct I/O. */
+    static byte[] readUncached(Path path) throws IOException {
+        try (LocalDisk disk = LocalDisk.openUnlocked(path.resolveSibling("."));
+                DiskFile file = disk.openUncached(path.toFile().getName())) {
+            if (file == null) {
+                throw new NoSuchFileException(path.toString());
+            }
+            ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+            file.read(0, content);
+            return content.array();
+        }
     }
 
-    private Path getCommitIndexFile() {
-        return root.resolve(groupId.toString()).resolve("commit-index");
+    /** Returns the format version, the complement of {@code index} as its checksum, and {@code index}, in a fixed length. */
+    private static String formatIndex(long index) {
+        return String.format(Locale.ROOT, "1 %020d %020d", ~index, index);
+    }
+
+    private Path getIndexFile() {
+        return root.resolve(groupId.toString()).resolve("acknowledged-index");
     }
 
     private Path getMarkerFile() {

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,7 +23,6 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.signonce.runtime.storage.CorruptDataException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,23 +30,12 @@ import org.slf4j.LoggerFactory;
  * Protects the committed entries of Ratis's log. Ratis reads its segments only as it starts, and then takes any damage in
  * the last one for a torn write. It never changes a committed entry, so that can be rewritten while it runs.
  */
-record RaftLogScrubber(RaftServer.Division division, RaftDirectory directory) {
+record RaftLogScrubber(RaftServer.Division division) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftLogScrubber.class);
     private static final String SEGMENT_HEADER = "RaftLog1";
     private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
 
-    /** Throws if the log that Ratis has opened lacks an entry that an earlier scrub saw committed. */
-    void requireCommittedEntries() {
-        long commitIndex = directory.readCommitIndex();
-        RaftLog log = division.getRaftLog();
-        long nextIndex = Math.max(log.getNextIndex(), log.getSnapshotIndex() + 1);
-        if (nextIndex <= commitIndex) {
-            throw new CorruptDataException(
-                    "the log ends before index %d, but index %d was committed".formatted(nextIndex, commitIndex));
-        }
-    }
-
-    /** Rewrites the damaged segments from Ratis's cache, stores the commit index, and returns how many were damaged. */
+    /** Rewrites the damaged segments from Ratis's cache, and returns how many were damaged. Missing ones count as one. */
     int repairSegments() throws IOException {
         RaftLog log = division.getRaftLog();
         long commitIndex = Math.min(log.getLastCommittedIndex(), log.getFlushIndex());
@@ -60,10 +50,38 @@ record RaftLogScrubber(RaftServer.Division division, RaftDirectory directory) {
                 LOGGER.error("{} cannot be repaired, and is purged after a later snapshot", segment, e);
             }
         }
-        if (commitIndex > directory.readCommitIndex()) {
-            directory.writeCommitIndex(commitIndex);
+        boolean mayLackSegment = lacksSegment(commitIndex);
+        // One listing can miss a segment that Ratis is renaming.
+        if (mayLackSegment && lacksSegment(commitIndex)) {
+            damagedCount++;
+            LOGGER.error("a segment of the shard map's log is missing; replace this node's disk as a lost one");
         }
         return damagedCount;
+    }
+
+    /** Returns whether no file has one of the log's entries through {@code commitIndex}. */
+    private boolean lacksSegment(long commitIndex) throws IOException {
+        TreeMap<Long, Long> lastIndexesByStart = new TreeMap<>();
+        for (Path file : listFiles()) {
+            Matcher name = SEGMENT_NAME.matcher(file.toFile().getName());
+            if (name.matches()) {
+                lastIndexesByStart.put(Long.parseLong(name.group(1)), parseLastIndex(name, commitIndex));
+            }
+        }
+        // Ratis removes a segment from its cache before it deletes the file, so this has to follow the listing.
+        long index = division.getRaftLog().getStartIndex();
+        while (index >= 0 && index <= commitIndex) {
+            Map.Entry<Long, Long> segment = lastIndexesByStart.floorEntry(index);
+            if (segment == null || segment.getValue() < index) {
+                return true;
+            }
+            index = segment.getValue() + 1;
+        }
+        return false;
+    }
+
+    private static long parseLastIndex(Matcher segmentName, long commitIndex) {
+        return segmentName.group(2) == null ? commitIndex : Math.min(commitIndex, Long.parseLong(segmentName.group(2)));
     }
 
     /** Ratis's own listing deletes an empty open segment, which the log's writer may have just created. */
@@ -81,7 +99,7 @@ record RaftLogScrubber(RaftServer.Division division, RaftDirectory directory) {
             return false;
         }
         long startIndex = Long.parseLong(name.group(1));
-        long lastIndex = name.group(2) == null ? commitIndex : Math.min(commitIndex, Long.parseLong(name.group(2)));
+        long lastIndex = parseLastIndex(name, commitIndex);
         var expected = new ByteArrayOutputStream();
         expected.writeBytes(SEGMENT_HEADER.getBytes(StandardCharsets.US_ASCII));
         for (long index = startIndex; index <= lastIndex; index++) {
@@ -94,13 +112,20 @@ record RaftLogScrubber(RaftServer.Division division, RaftDirectory directory) {
             entry.writeDelimitedTo(new CheckedOutputStream(expected, checksum));
             new DataOutputStream(expected).writeInt((int) checksum.getValue());
         }
-        byte[] stored = Arrays.copyOf(Files.readAllBytes(segment), expected.size());
-        if (Arrays.equals(stored, expected.toByteArray())
-                || countReadableEntries(segment) > Math.max(0, lastIndex - startIndex)) {
+        if (startsWith(RaftDirectory.readUncached(segment), expected)) {
+            return false;
+        }
+        // Ratis's reader sees the page cache, so it cannot confirm damage under an intact page.
+        if (!startsWith(Files.readAllBytes(segment), expected)
+                && countReadableEntries(segment) > Math.max(0, lastIndex - startIndex)) {
             return false;
         }
         Files.write(segment, expected.toByteArray(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
         return true;
+    }
+
+    private static boolean startsWith(byte[] content, ByteArrayOutputStream prefix) {
+        return Arrays.equals(Arrays.copyOf(content, prefix.size()), prefix.toByteArray());
     }
 
     /** Ratis's own reader confirms the damage, so that an intact segment in another encoding is never overwritten. */

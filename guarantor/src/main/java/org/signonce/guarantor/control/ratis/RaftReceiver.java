@@ -11,11 +11,13 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.apache.ratis.util.function.CheckedSupplier;
 
@@ -29,6 +31,7 @@ final class RaftReceiver {
     private final RaftServer.Division division;
     private final RaftServer server;
     private final RaftDirectory directory;
+    private final AcknowledgedIndex acknowledged;
     private final Duration lockTimeout;
     private final BiConsumer<String, Throwable> onFatalError;
     private final Lock lock = new ReentrantLock(/* fair= */ true);
@@ -37,11 +40,13 @@ final class RaftReceiver {
     RaftReceiver(
             RaftServer.Division division,
             RaftDirectory directory,
+            AcknowledgedIndex acknowledged,
             Duration lockTimeout,
             BiConsumer<String, Throwable> onFatalError) {
         this.division = division;
         this.server = division.getRaftServer();
         this.directory = directory;
+        this.acknowledged = acknowledged;
         this.lockTimeout = lockTimeout;
         this.onFatalError = onFatalError;
     }
@@ -56,8 +61,14 @@ final class RaftReceiver {
 
     AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         return callExclusively(() -> {
+            withdrawReplacedEntries(request);
             var reply = server.appendEntries(request);
             runOrHalt(() -> syncTerm(request.getLeaderTerm()));
+            if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && request.getEntriesCount() > 0) {
+                acknowledged.raiseTo(Math.min(
+                        request.getEntriesList().getLast().getIndex(),
+                        division.getRaftLog().getFlushIndex()));
+            }
             return reply;
         });
     }
@@ -73,6 +84,20 @@ final class RaftReceiver {
 
     StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
         return callExclusively(() -> server.startLeaderElection(request));
+    }
+
+    /** Ratis truncates its log at the first entry that has another term than the leader's. */
+    private void withdrawReplacedEntries(AppendEntriesRequestProto request) throws IOException {
+        if (request.getLeaderTerm() < division.getInfo().getCurrentTerm()) {
+            return;
+        }
+        for (LogEntryProto entry : request.getEntriesList()) {
+            TermIndex stored = division.getRaftLog().getTermIndex(entry.getIndex());
+            if (stored != null && stored.getTerm() != entry.getTerm()) {
+                acknowledged.lowerTo(entry.getIndex() - 1);
+                return;
+            }
+        }
     }
 
     /** Ratis writes a new term once. If that write fails, it still accepts the leader's next message. */

@@ -31,6 +31,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.function.CheckedBiFunction;
@@ -60,7 +61,8 @@ final class RaftRegister {
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(5);
 
-    private record Running(RaftServer server, RaftServer.Division division, RaftReceiver receiver) {
+    private record Running(
+            RaftServer server, RaftServer.Division division, RaftReceiver receiver, AcknowledgedIndex acknowledged) {
         RegisterStateMachine getStateMachine() {
             return (RegisterStateMachine) division.getStateMachine();
         }
@@ -281,7 +283,7 @@ final class RaftRegister {
             return 0;
         }
         return (peer.getStateMachine().repairSnapshot() ? 1 : 0)
-                + new RaftLogScrubber(peer.division(), directory).repairSegments();
+                + new RaftLogScrubber(peer.division()).repairSegments();
     }
 
     private void scheduleSupervision() {
@@ -296,8 +298,13 @@ final class RaftRegister {
         }
         closeServer();
         directory.requireLogIfFormatted();
+        var acknowledged = new AcknowledgedIndex(directory, environment::halt);
         var transport = new RaftTransport(
-                environment, endpoint, directory, settings.electionTimeout().multipliedBy(2));
+                environment,
+                endpoint,
+                directory,
+                acknowledged,
+                settings.electionTimeout().multipliedBy(2));
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(peerId)
                 .setGroup(group)
@@ -305,16 +312,20 @@ final class RaftRegister {
                 .setProperties(settings.toProperties(directory))
                 .setParameters(transport.toParameters())
                 .setStateMachine(new RegisterStateMachine(
-                        directory, value -> environment.execute(() -> onValue.accept(value)), environment::halt))
+                        directory,
+                        acknowledged,
+                        value -> environment.execute(() -> onValue.accept(value)),
+                        environment::halt))
                 .build();
         server.start();
         try {
             RaftServer.Division division = server.getDivision(group.getGroupId());
             requireSnapshotBeforeLog(division);
-            new RaftLogScrubber(division, directory).requireCommittedEntries();
+            requireEntriesThrough(acknowledged.getIndex(), division.getRaftLog());
             directory.markFormatted();
-            var receiver = new RaftReceiver(division, directory, settings.electionTimeout(), environment::halt);
-            running = new Running(server, division, receiver);
+            var receiver =
+                    new RaftReceiver(division, directory, acknowledged, settings.electionTimeout(), environment::halt);
+            running = new Running(server, division, receiver, acknowledged);
         } catch (IOException | StorageException e) {
             server.close();
             throw e;
@@ -330,11 +341,20 @@ final class RaftRegister {
         }
     }
 
+    private static void requireEntriesThrough(long acknowledgedIndex, RaftLog log) {
+        long nextIndex = Math.max(log.getNextIndex(), log.getSnapshotIndex() + 1);
+        if (nextIndex <= acknowledgedIndex) {
+            throw new CorruptDataException("the log ends before index %d, but index %d was committed or acknowledged"
+                    .formatted(nextIndex, acknowledgedIndex));
+        }
+    }
+
     private void closeServer() throws IOException {
         Running current = running;
         running = null;
         if (current != null) {
             current.server().close();
+            current.acknowledged().close();
         }
     }
 

@@ -45,7 +45,7 @@ public record RaftSettings(Duration electionTimeout, Duration voterTimeout, int 
         // RaftReceiver orders appends. Ratis's own ordering would fail every append after the first that fails.
         Log.setAppendEntriesComposeEnabled(properties, false);
         // A power loss can tear the last entry on every voter at once, and the default policy then refuses to start.
-        // Damage elsewhere in the last segment is truncated too, which RaftLogScrubber detects.
+        // Damage elsewhere in the last segment is truncated too, which AcknowledgedIndex reveals.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
         // Metadata entries only record the commit index, at the cost of a second fsync for each update.
         Log.setLogMetadataEnabled(properties, false);

@@ -56,13 +56,20 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final Environment environment;
     private final Endpoint ownEndpoint;
     private final RaftDirectory directory;
+    private final AcknowledgedIndex acknowledged;
     private final Duration callTimeout;
     private final Map<RaftPeerId, Endpoint> endpoints = new ConcurrentHashMap<>();
 
-    RaftTransport(Environment environment, Endpoint ownEndpoint, RaftDirectory directory, Duration callTimeout) {
+    RaftTransport(
+            Environment environment,
+            Endpoint ownEndpoint,
+            RaftDirectory directory,
+            AcknowledgedIndex acknowledged,
+            Duration callTimeout) {
         this.environment = environment;
         this.ownEndpoint = ownEndpoint;
         this.directory = directory;
+        this.acknowledged = acknowledged;
         this.callTimeout = callTimeout;
     }
 
@@ -82,7 +89,13 @@ public final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        return call(request.getServerRequest(), RaftMethods.APPEND_ENTRIES, request);
+        // The leader's own copy counts towards a commit, so no follower applies an entry before the leader has
+        // acknowledged it.
+        long commitIndex = Math.min(request.getLeaderCommit(), acknowledged.getIndex());
+        return call(
+                request.getServerRequest(),
+                RaftMethods.APPEND_ENTRIES,
+                request.toBuilder().setLeaderCommit(commitIndex).build());
     }
 
     @Override

@@ -81,14 +81,20 @@ final class RegisterStateMachine extends BaseStateMachine {
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final RaftDirectory directory;
+    private final AcknowledgedIndex acknowledged;
     private final Consumer<Value> onValue;
     private final BiConsumer<String, Throwable> onFatalError;
     private Value value = Value.EMPTY;
     private volatile List<RaftPeer> appliedPeers = List.of();
     private @Nullable StoredSnapshot latestSnapshot;
 
-    RegisterStateMachine(RaftDirectory directory, Consumer<Value> onValue, BiConsumer<String, Throwable> onFatalError) {
+    RegisterStateMachine(
+            RaftDirectory directory,
+            AcknowledgedIndex acknowledged,
+            Consumer<Value> onValue,
+            BiConsumer<String, Throwable> onFatalError) {
         this.directory = directory;
+        this.acknowledged = acknowledged;
         this.onValue = onValue;
         this.onFatalError = onFatalError;
     }
@@ -140,6 +146,7 @@ final class RegisterStateMachine extends BaseStateMachine {
             onFatalError.accept("shard map log entry %d cannot be decoded".formatted(entry.getIndex()), e);
             throw e;
         }
+        acknowledgeEntry(entry.getIndex());
         boolean isFirstValue = value.version() == 0 && proposal.version() > 0;
         boolean stored = isFirstValue || proposal.version() == value.version() + 1;
         if (stored) {
@@ -148,6 +155,22 @@ final class RegisterStateMachine extends BaseStateMachine {
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.valueOf(new Outcome(stored, value).encode()));
+    }
+
+    /** Ratis calls this for an applied entry that has no value. */
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        acknowledgeEntry(index);
+        super.notifyTermIndexUpdated(term, index);
+    }
+
+    /** Ratis applies only entries that are durable on this peer. */
+    private void acknowledgeEntry(long index) {
+        try {
+            acknowledged.raiseTo(index);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override
@@ -206,7 +229,7 @@ final class RegisterStateMachine extends BaseStateMachine {
 
     private static boolean isIntact(StoredSnapshot snapshot) {
         try {
-            return Arrays.equals(Files.readAllBytes(snapshot.file()), snapshot.bytes());
+            return Arrays.equals(RaftDirectory.readUncached(snapshot.file()), snapshot.bytes());
         } catch (IOException _) {
             return false;
         }

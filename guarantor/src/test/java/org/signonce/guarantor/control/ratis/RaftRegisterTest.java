@@ -1,5 +1,6 @@
 package org.signonce.guarantor.control.ratis;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,7 +34,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.guarantor.control.ratis.RegisterStateMachine.Outcome;
 import org.signonce.guarantor.control.ratis.RegisterStateMachine.Value;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -51,8 +54,7 @@ class RaftRegisterTest {
     private static final String LOG_WORKER_START = "SegmentedRaftLogWorker.runWorker";
     private static final String APPEND_SUBMITTED = "RaftServerImpl.appendEntries.logComplete";
     private static final int SNAPSHOT_INTERVAL_ENTRIES = 2;
-    private static final RaftSettings SETTINGS =
-            new RaftSettings(Duration.ofMillis(300), Duration.ofMinutes(1), SNAPSHOT_INTERVAL_ENTRIES);
+    private static final byte[] LAST_CONTENT = "last content".getBytes(ISO_8859_1);
     private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate("operator");
     private static final UUID GROUP_ID = new UUID(1, 2);
 
@@ -61,6 +63,7 @@ class RaftRegisterTest {
 
     private final AtomicLong appliedVersion = new AtomicLong();
     private final CompletableFuture<Void> diskAvailable = new CompletableFuture<>();
+    private int snapshotIntervalEntries = SNAPSHOT_INTERVAL_ENTRIES;
     private ProductionEnvironment environment;
     private RaftRegister register;
     private Endpoint endpoint;
@@ -187,8 +190,9 @@ class RaftRegisterTest {
             Files.writeString(snapshot, "damaged", StandardOpenOption.WRITE);
         }
 
-        waitUntil(
-                () -> StorageScrubber.getDamageCounter(environment.getMetrics()).getValue() > 0);
+        Counter damageCounter = StorageScrubber.getDamageCounter(environment.getMetrics());
+        waitUntil(() -> damageCounter.getValue() > 0);
+        assertThat(damageCounter.getValue()).as("the purged log is intact").isOne();
         stopFollower();
         startFollower();
         waitUntil(() -> appliedVersion.get() == version);
@@ -220,7 +224,7 @@ class RaftRegisterTest {
     /** A segment is empty from its creation until its first write. */
     @Test
     void scrubKeepsAnEmptyOpenSegment() throws Exception {
-        commitEntryAndAwaitScrub();
+        commitFirstEntry();
         Path emptySegment = Files.createFile(getFirstSegment().resolveSibling("log_inprogress_100"));
 
         Counter damageCounter = StorageScrubber.getDamageCounter(environment.getMetrics());
@@ -234,7 +238,7 @@ class RaftRegisterTest {
 
     @Test
     void repairsACommittedEntryOfItsLastSegment() throws Exception {
-        byte[] content = commitEntryAndAwaitScrub();
+        byte[] content = commitFirstEntry();
 
         damageFirstEntry();
         waitUntil(
@@ -245,13 +249,80 @@ class RaftRegisterTest {
 
     @Test
     void refusesToStartWithoutACommittedEntryOfItsLastSegment() throws Exception {
-        commitEntryAndAwaitScrub();
+        commitFirstEntry();
         stopFollower();
 
         damageFirstEntry();
         startFollower();
 
         assertHalted("was committed");
+    }
+
+    /** The leader may have committed the entry with this acknowledgment. */
+    @Test
+    void refusesToStartWithoutAnEntryThatItHasJustAcknowledged() throws Exception {
+        startFollower();
+        appendUntilAnswered(createAppend(1, null, -1, createEntry(1, 0, encodeValue(1))));
+        stopFollower();
+
+        damageFirstEntry();
+        startFollower();
+
+        assertStartIsRefused();
+    }
+
+    @Test
+    void refusesToStartWithoutAnEntryThatItHasJustCommittedAsTheLeader() throws Exception {
+        snapshotIntervalEntries = 100;
+        startPeer("n0");
+        waitUntil(register::isLeader);
+        environment
+                .<CallResult<Outcome>>submit(callback -> register.propose(new Value(1, LAST_CONTENT), callback))
+                .get()
+                .getOrThrow();
+        stopFollower();
+
+        byte[] content = Files.readAllBytes(getFirstSegment());
+        content[new String(content, ISO_8859_1).indexOf(new String(LAST_CONTENT, ISO_8859_1))] ^= 1;
+        Files.write(getFirstSegment(), content);
+        startFollower();
+
+        assertStartIsRefused();
+    }
+
+    @Test
+    void startsAfterALaterLeaderHasShortenedItsLog() throws Exception {
+        startFollower();
+        appendUntilAnswered(
+                createAppend(1, null, -1, createEntry(1, 0, encodeValue(1)), createEntry(1, 1, encodeValue(2))));
+        LogEntryProto replacement = createEntry(2, 0, encodeValue(7));
+        appendUntilAnswered(createAppend(2, null, -1, replacement));
+        stopFollower();
+
+        startFollower();
+
+        assertThat(appendUntilAnswered(createAppend(2, replacement, 0))).isEqualTo(AppendResult.SUCCESS);
+        waitUntil(() -> appliedVersion.get() == 7);
+    }
+
+    /** The other segment is damaged, so its repair shows that a scrub has run. */
+    @ParameterizedTest
+    @CsvSource({"log_0-0, log_inprogress_1", "log_inprogress_1, log_0-0"})
+    void reportsAMissingSegment(String missingName, String damagedName) throws Exception {
+        snapshotIntervalEntries = 100;
+        startFollower();
+        LogEntryProto first = createEntry(1, 0, encodeValue(1));
+        LogEntryProto second = createEntry(2, 1, encodeValue(2));
+        appendUntilAnswered(createAppend(1, null, -1, first));
+        appendUntilAnswered(createAppend(2, first, -1, second));
+        appendUntilAnswered(createAppend(2, second, 1));
+
+        Files.delete(getFirstSegment().resolveSibling(missingName));
+        Files.writeString(getFirstSegment().resolveSibling(damagedName), "damaged", StandardOpenOption.WRITE);
+
+        Counter damageCounter = StorageScrubber.getDamageCounter(environment.getMetrics());
+        waitUntil(() -> damageCounter.getValue() > 0);
+        assertThat(damageCounter.getValue()).isEqualTo(2);
     }
 
     @Test
@@ -285,14 +356,12 @@ class RaftRegisterTest {
     }
 
     /** Returns the content of the only segment. */
-    private byte[] commitEntryAndAwaitScrub() throws Exception {
+    private byte[] commitFirstEntry() throws Exception {
         startFollower();
         LogEntryProto entry = createEntry(1, 0, encodeValue(1));
         appendUntilAnswered(createAppend(1, null, -1, entry));
         appendUntilAnswered(createAppend(1, entry, 0));
-        waitUntil(() -> new RaftDirectory(dataDirectory.resolve("shard-map"), GROUP_ID).readCommitIndex() == 0);
-        assertThat(StorageScrubber.getDamageCounter(environment.getMetrics()).getValue())
-                .isZero();
+        waitUntil(() -> appliedVersion.get() == 1);
         return Files.readAllBytes(getFirstSegment());
     }
 
@@ -318,24 +387,34 @@ class RaftRegisterTest {
     }
 
     private void startFollower() {
+        startPeer("n0", "n1", "n2", "n3");
+    }
+
+    private void startPeer(String... voterNodeIds) {
         environment = ProductionEnvironment.builder("n0", new NetworkId(Hash.ZERO))
                 .setIdentity(AUTHORITY.issue("n0"))
                 .trustOrganization("operator", AUTHORITY.getCertificatePem())
                 .build();
         endpoint = new Endpoint("operator", "127.0.0.1", environment.listen("127.0.0.1", 0));
         // The follower's own messages return to it, and it refuses them because they name another peer.
-        voters = Stream.of("n0", "n1", "n2", "n3")
+        voters = Stream.of(voterNodeIds)
                 .map(nodeId -> new Voter(nodeId, Voter.GENESIS_DISK_ID, endpoint.toAddress()))
                 .toList();
         register = new RaftRegister(
                 environment,
                 endpoint,
                 new RaftDirectory(dataDirectory.resolve("shard-map"), GROUP_ID),
-                SETTINGS,
+                new RaftSettings(Duration.ofMillis(300), Duration.ofMinutes(1), snapshotIntervalEntries),
                 voters.getFirst(),
                 voters,
                 value -> appliedVersion.set(value.version()));
         environment.execute(register::start);
+    }
+
+    private void assertStartIsRefused() throws Exception {
+        waitUntil(() -> environment.isStopped() || !register.listVoters().isEmpty());
+        assertThat(register.listVoters()).isEmpty();
+        assertHalted("was committed");
     }
 
     private void assertHalted(String expectedCause) {
