@@ -11,5 +11,13 @@
 **Cost.** Repetitions use the ledger's share of the watchtowers' index.
 
 **Unchanged.** A claim is against the equivocators of its first certificate. An operator that a later one convicts is not added to it.
+The first certificate still makes at least 2k-n bonds liable. Bonds are in partition 0, and each way to tell it of another operator breaks a program of 0.3.0. None was implemented:
 
-**Test.** `CertificateForwarderTest`.
+| Design | Obstacle |
+|---|---|
+| A new credit | A primary of 0.3.0 halts on its tag, so it needs a rules version that all partitions start together. An export reader of 0.3.0 then fails on it |
+| The claim's credit again, with all operators | Partition 0 of 0.3.0 lists the claim twice for a bond, and replaces its unpaid amount with one that misses payments in transit. It could pay twice |
+| The same, after the first claim's windows have ended | It needs a queue in the snapshot, and the checker of 0.3.0 reports a spend that is claimed twice |
+| Partition 0 adds the operator of each conviction that names the spend | The checker of 0.3.0 reports the payment as a wrong share, and only an operator's first conviction is sent |
+
+**Tests.** `CertificateForwarderTest`. `ClaimTest.equivocatorOfASecondCertificateIsLiableForTheClaim` is expected to fail.

@@ -35,6 +35,6 @@ Storing it in the state machine's `flush` was rejected: Ratis calls that before 
 The scrub looked only at the files that exist, and read them through the page cache. It now reports a gap in the segments, and reads with `O_DIRECT`.
 It does not create a missing segment: Ratis holds the descriptor of the open one, and a closed one that reappears during a purge would leave a gap that stops the next start.
 
-**Cost.** Each entry takes one more fsync on each voter, two of them in sequence with the commit.
+**Cost.** Each entry takes one more fsync on each voter, two of them in sequence with the commit. A leader needs its followers to answer within 1.5 s, which now includes that fsync.
 
 **Tests.** `RaftRegisterTest.refusesToStartWithoutAnEntryThatItHasJustAcknowledged`, `refusesToStartWithoutAnEntryThatItHasJustCommittedAsTheLeader`, `startsAfterALaterLeaderHasShortenedItsLog` and `reportsAMissingSegment`.

@@ -1,6 +1,7 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Evidence;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.SignedSpend;
@@ -172,6 +174,29 @@ class ClaimTest {
         assertThat(ledger.keys.committee.operators())
                 .filteredOn(operator -> ledger.getBondDetails(operator).status().isFrozen())
                 .containsExactly(equivocator, bondedEquivocator);
+    }
+
+    /** Member 1 has the only bond, and only the second certificate of the payment has its vote. */
+    @Test
+    void equivocatorOfASecondCertificateIsLiableForTheClaim() {
+        PublicKey bondedEquivocator = ledger.keys.committee.operators().get(1);
+        ledger.postBond(bondedEquivocator, 1000);
+        Certificate settled = ledger.certify(ledger.createSpend(lock, 0, 300, owner), 0, 1, 2);
+        ledger.submit(settled);
+        SignedSpend payment = ledger.createSpend(lock, 0, 300, firstMerchant);
+        Certificate second = ledger.certify(payment, 1, 3, 4);
+        Evidence evidence = Evidence.extract(settled, second).getFirst();
+
+        Decision decision = ledger.submit(certify(payment));
+        assertThat(ledger.submitAsAcquirer(second)).isEqualTo(decision);
+        ledger.<Decision>call(callback -> ledger.client.submitEvidence(evidence, callback));
+        ledger.awaitConfirmed(decision.height() + 2 * SimulatedLedger.CLAIM_WINDOW_BATCHES);
+
+        assertThat(ledger.getBondDetails(bondedEquivocator).status().isFrozen()).isTrue();
+        long bondPaidAmount = ledger.getSpendDetails(payment.spend()).bondPaidAmount();
+        expectFailure(
+                "a claim is against the equivocators of its first certificate only",
+                () -> assertThat(bondPaidAmount).isEqualTo(300));
     }
 
     /** Ledger time can run 5% faster than the wall clock by which a gateway meets the accept margin. */
