@@ -216,8 +216,8 @@ export class GatewayClient {
   }
 
   /**
-   * Asks the best gateway, another at once if that is unavailable, and one more if it is silent. A terminal's payment
-   * is not repeated after a refusal for overload, because that would add to the overload.
+   * Asks the best gateway, another at once if that is unavailable, and one more if it is silent. A refusal for
+   * overload triggers a tap's hedge, but not after a failed tap, when it would add to the overload.
    * Returns `accepted` only before `deadline`. No other outcome rules out that another gateway has accepted.
    * No reversal follows a request without a credential, so after a second attempt its refusal becomes `pending`.
    */
@@ -230,6 +230,7 @@ export class GatewayClient {
     const askedGateways: Endpoint[] = [];
     const timers: NodeJS.Timeout[] = [];
     let activeCount = 0;
+    let isHedged = false;
     let result: PaymentOutcome | undefined;
     this.#lastSpend = spend;
     return new Promise<PaymentOutcome>((resolve, reject) => {
@@ -251,9 +252,16 @@ export class GatewayClient {
         if (outcome.kind === "accepted" || (outcome.kind === "refused" && !isRetryable(outcome.code))) {
           return finishPayment(outcome, askedGateways.slice(0, askedGateways.indexOf(gateway)));
         }
-        const isPendingEarly = outcome.kind === "pending" && deadline.remainingMillis > 2 * REPLY_MARGIN_MILLIS;
+        const hasTimeLeft = deadline.remainingMillis > 2 * REPLY_MARGIN_MILLIS;
+        const isPendingEarly = outcome.kind === "pending" && hasTimeLeft;
         if (!isTap || isPendingEarly || hasCode(outcome, "unavailable", "no_time_bound")) startAttempt();
+        // A gateway that drains the backlog of its pause refuses taps for which its peers have capacity.
+        else if (hasCode(outcome, "overloaded") && hasTimeLeft && !this.#throttle.needsAdvice) startHedge();
         if (activeCount === 0) finishPayment(outcome, []);
+      };
+      const startHedge = () => {
+        if (!isHedged) startAttempt();
+        isHedged = true;
       };
       const startAttempt = () => {
         const gateway =
@@ -284,7 +292,7 @@ export class GatewayClient {
       timers.push(
         setTimeout(finishAtDeadline, deadline.remainingMillis),
         // Twice the last latency suits a local network and distant sites alike, and suspends hedging in an overload.
-        setTimeout(startAttempt, Math.max(minHedgeDelayMillis, 2 * this.#lastLatencyMillis)),
+        setTimeout(startHedge, Math.max(minHedgeDelayMillis, 2 * this.#lastLatencyMillis)),
       );
       startAttempt();
     }).finally(() => {

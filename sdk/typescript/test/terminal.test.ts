@@ -176,7 +176,7 @@ for (const [name, answers, hedgeDelayMillis, gatewayCount] of [
   });
 }
 
-test("a refusal for overload is not repeated, and advice then throttles taps until it is lifted", async (context) => {
+test("a refusal for overload is repeated once, and advice then throttles taps until it is lifted", async (context) => {
   let nowMillis = 0;
   context.mock.method(performance, "now", () => nowMillis);
   let admitPercent = 20;
@@ -189,7 +189,8 @@ test("a refusal for overload is not repeated, and advice then throttles taps unt
     },
   });
   assert.deepEqual(await submitTap(terminal), OVERLOADED);
-  assert.equal(transport.getCalls(SUBMIT).length, 1);
+  assert.equal(new Set(transport.getCalls(SUBMIT).map(({ port }) => port)).size, 2);
+  assert.equal(transport.getCalls(SUBMIT).length, 2);
   assert.equal(countAdmittedOfThousand(terminal), 1_000);
 
   assert.deepEqual(await submitTap(terminal), ACCEPTED);
@@ -255,7 +256,7 @@ test("a tap after repeated refusals for overload is not hedged", async (context)
 });
 
 test("hedging resumes once an overload has ended", async (context) => {
-  const replies = [() => [OVERLOADED], () => new Promise(() => {}), () => [ACCEPTED]];
+  const replies = [() => [OVERLOADED], () => [OVERLOADED], () => new Promise(() => {}), () => [ACCEPTED]];
   const handlers = {
     [SUBMIT]: () => replies.shift()?.(),
     [SUBMIT_WITH_ADVICE]: () => ({ outcomes: [OVERLOADED], admitPercent: 100 }),

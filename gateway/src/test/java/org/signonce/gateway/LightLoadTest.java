@@ -9,9 +9,10 @@ import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 
-/** Flow control must not hold back the work of a gateway that has spare capacity. */
+/** Flow control must not hold back work while the gateways have spare capacity. */
 class LightLoadTest {
     private static final long TAP_INTERVAL_MILLIS = 50;
+    private static final double LIGHT_LOAD = 0.25;
 
     private final GatewayFixture fixture = new GatewayFixture(1);
     private final Payer payer = fixture.createPayer();
@@ -35,6 +36,21 @@ class LightLoadTest {
         }
 
         assertThat(fixture.getNowMillis() - startMillis).isLessThan(500);
+    }
+
+    @Test
+    void pauseOfOneGatewayFailsNoTap() {
+        var fleet = new TerminalFleet(TerminalFleet.Bottleneck.GATEWAYS, /* ignoreAdviceShare= */ 0);
+        fleet.runLoad(LIGHT_LOAD, 1);
+
+        fleet.fixture.gatewayMachines.getFirst().pause();
+        TerminalFleet.Interval paused = fleet.runLoad(LIGHT_LOAD, 3);
+        fleet.fixture.gatewayMachines.getFirst().resume();
+        TerminalFleet.Interval resumed = fleet.runLoad(LIGHT_LOAD, 1);
+        fleet.runLoad(0, 1);
+
+        assertThat(paused.getSuccessRatio()).isEqualTo(1);
+        assertThat(resumed.getSuccessRatio()).isEqualTo(1);
     }
 
     private void startPayment(Payment payment) {

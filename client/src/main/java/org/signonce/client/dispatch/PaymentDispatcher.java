@@ -18,7 +18,7 @@ import org.signonce.runtime.rpc.Endpoint;
 /**
  * Sends payments to gateways, and reports one outcome for each by its deadline. Payments of one event loop turn share a
  * request. The same bytes go to another gateway at once if the first is unavailable, and once more if it is silent. A
- * refusal for overload is not repeated, because that would add to the overload.
+ * refusal for overload triggers that hedge, but not after a failed tap, when it would add to the overload.
  */
 public final class PaymentDispatcher {
     private static final int MAX_ATTEMPTS = 3;
@@ -301,9 +301,15 @@ public final class PaymentDispatcher {
                 dispatch.finish(outcome);
             } else {
                 boolean hasTimeLeft = dispatch.deadlineMillis - nowMillis > 2 * REPLY_MARGIN_MILLIS;
-                boolean isRetried =
-                        (isUnavailable || (outcome.status() == PaymentOutcome.Status.PENDING && hasTimeLeft))
-                                && queueAttempt(dispatch);
+                // A gateway that drains the backlog of its pause refuses taps for which its peers have capacity.
+                boolean needsHedge = refusal == RefusalCode.OVERLOADED
+                        && dispatch.request.credential() != null
+                        && !dispatch.isHedged
+                        && !throttle.needsAdvice();
+                dispatch.isHedged |= needsHedge;
+                boolean isRetried = (isUnavailable
+                                || ((needsHedge || outcome.status() == PaymentOutcome.Status.PENDING) && hasTimeLeft))
+                        && queueAttempt(dispatch);
                 if (!isRetried && dispatch.unansweredCount == 0) {
                     dispatch.finish(outcome);
                 }

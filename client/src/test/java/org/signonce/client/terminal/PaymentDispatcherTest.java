@@ -24,8 +24,19 @@ class PaymentDispatcherTest {
     private final PaymentDispatcher dispatcher = new PaymentDispatcher(fixture.environment, fixture.router, 100);
 
     @Test
-    void doesNotRepeatARefusalForOverload() {
+    void repeatsElsewhereWhatOnlyOneGatewayRefusesForOverload() {
+        gateways.outcomeByGateway.put(fixture.selectGateway(), OVERLOADED);
+
+        assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(gateways.submissions).hasSize(2);
+    }
+
+    @Test
+    void doesNotRepeatARefusalForOverloadAfterAFailedTap() {
         gateways.paymentOutcome = OVERLOADED;
+        assertThat(dispatchPayment()).isEqualTo(OVERLOADED);
+        assertThat(gateways.submissions).hasSize(2);
+        gateways.submissions.clear();
 
         assertThat(dispatchPayment()).isEqualTo(OVERLOADED);
         assertThat(gateways.submissions).hasSize(1);
@@ -61,8 +72,9 @@ class PaymentDispatcherTest {
     @Test
     void keepsHedgingPastAGatewayAtWhichEveryPaymentTimesOut() {
         gateways.admitPercent = 5;
-        gateways.outcomeByGateway.put(fixture.selectGateway(), OVERLOADED);
+        gateways.paymentOutcome = OVERLOADED;
         dispatchPayment();
+        gateways.paymentOutcome = PaymentOutcome.ACCEPTED;
         gateways.outcomeByGateway.put(fixture.selectGateway(), PaymentOutcome.TIMED_OUT);
         gateways.delayByGateway.put(fixture.selectGateway(), Duration.ofMillis(TIMEOUT_MILLIS - 10));
 

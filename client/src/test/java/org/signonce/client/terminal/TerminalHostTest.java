@@ -247,8 +247,11 @@ class TerminalHostTest {
     }
 
     @Test
-    void doesNotRepeatAPaymentThatWasRefusedForOverload() {
+    void repeatsOnlyTheFirstPaymentThatWasRefusedForOverload() {
         gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED);
+        assertThat(tapOnce().refusal()).isEqualTo(RefusalCode.OVERLOADED);
+        assertThat(gateways.submissions).hasSize(2);
+        gateways.submissions.clear();
 
         assertThat(tapOnce().refusal()).isEqualTo(RefusalCode.OVERLOADED);
         assertThat(gateways.submissions).hasSize(1);
