@@ -14,7 +14,7 @@ export function deriveOperationNonce(requestNonce: Hex): bigint {
   return BigInt(`0x${requestNonce.slice(0, NONCE_DIGITS)}`);
 }
 
-/** Copies the fundings that a key made before its wallet's store existed from the ledger, so that a repeated request finds them. */
+/** Copies the fundings that a key made outside its wallet's store from the ledger, so that a repeated request finds them. */
 export class EarlierFundings {
   #isComplete = false;
 

@@ -1,7 +1,7 @@
 import { encode, type Hex, prefixed, string } from "./codec.js";
 import { computeHash } from "./crypto.js";
 import type { Position } from "./ledger.js";
-import { type Spend, spendCodec } from "./objects.js";
+import { computeSpendId, type Spend, spendCodec } from "./objects.js";
 import { computeBackoffMillis, Deadline, sleep, sleepInBackground } from "./retry.js";
 import type { Change } from "./store.js";
 import type { Endpoint } from "./transport.js";
@@ -10,25 +10,40 @@ import { hasUntrackedCoins } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
 import { EarlierFundings } from "./wallet-earlier-fundings.js";
 import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
+import { getMaximum, getMinimum, paysOwner, type WalletState } from "./wallet-state.js";
 
 const TRANSFER_PREFIX = "earlier-transfer/";
 const SCAN_KEY = "transfers";
 const NONCE_DIGITS = 32;
-const FIRST_POSITION: Position = { height: 1n, blockIndex: 0, eventIndex: 0 };
-const FIRST_READ_TIMEOUT_MILLIS = 2_000;
+const READ_TIMEOUT_MILLIS = 2_000;
 /** Covers the default release delay and a release. */
 const SETTLEMENT_TIMEOUT_MILLIS = 15_000;
 const transferCodec = prefixed(1, spendCodec);
 
+/** Call this when the ledger or the guarantors report coins above the wallet's offset, which may have paid any request. */
+export function recordForeignOffset(state: WalletState): Change[] {
+  state.foreignOffsetCount++;
+  return state.pendingScans.update(SCAN_KEY, true);
+}
+
+function createIncompleteError(): CallError {
+  return new CallError(
+    "UNAVAILABLE",
+    "coins that this key signed before the restore, or on another device, are not settled, and may pay this request; this call sent nothing, so repeat it later with the same request ID",
+  );
+}
+
 /**
- * Copies the transfers and payments that a key made before its wallet's store existed from the ledger, so that a repeated request finds
- * them. It reads on until the ledger has consumed every coin that was signed elsewhere, because such a coin may belong to a
- * transfer that is still on its way.
+ * Copies the transfers and payments that a key made outside its wallet's store from the ledger, so that a repeated request finds
+ * them. While the wallet knows that it lacks some, it reads on until the ledger has consumed every coin that was signed elsewhere,
+ * because such a coin may belong to a transfer that is still on its way.
  */
 export class EarlierTransfers {
   readonly #nextPositionByPartition = new Map<Endpoint, Position>();
   #runningRead: Promise<boolean> | undefined;
+  #readTimeout = Promise.resolve();
   #hasStarted = false;
+  #isLedgerUpgraded = true;
 
   readonly fundings: EarlierFundings;
 
@@ -43,11 +58,16 @@ export class EarlierTransfers {
     return this.context.state.pendingScans.entries.get(SCAN_KEY) ?? false;
   }
 
-  /** Has an effect only on an empty store. */
+  /** `isKeyNew` has an effect only on an empty store. One of an earlier version knows the transfers up to its last synchronization. */
   async recordKeyOrigin(isKeyNew: boolean): Promise<void> {
-    const { state } = this.context;
-    if ([state.pendingScans, state.scans, state.locks].some(({ entries }) => entries.size > 0)) return;
-    await state.write([state.pendingScans.set(SCAN_KEY, !isKeyNew)]);
+    const { network, state } = this.context;
+    if (state.transferHeights.entries.size > 0) return;
+    const isEmpty = [state.pendingScans, state.scans, state.locks].every(({ entries }) => entries.size === 0);
+    const changes = isEmpty ? [state.pendingScans.set(SCAN_KEY, !isKeyNew)] : [];
+    const height = this.isIncomplete
+      ? 1n
+      : (state.clock.timeMillis - network.genesisTimeMillis) / network.batchIntervalMillis;
+    await state.write([...changes, state.transferHeights.set(SCAN_KEY, getMaximum(1n, height))]);
   }
 
   /** A transfer with this nonce is the record of its own request. The signature keeps others from guessing `requestKey`. */
@@ -66,19 +86,28 @@ export class EarlierTransfers {
   /** Returns `undefined` only once every earlier transfer is known. Rejects while coins that were signed elsewhere stay unsettled. */
   async findTransfer(nonce: Hex, synchronize: () => Promise<unknown>): Promise<Spend | undefined> {
     const deadline = new Deadline(SETTLEMENT_TIMEOUT_MILLIS);
+    // Another store of the key may have paid unnoticed, as the original of a restored copy. A transfer does not depend on the ledger.
+    if (!this.isIncomplete) await this.#awaitReadBriefly(this.#shareRead(false));
     for (let attemptIndex = 0; ; attemptIndex++) {
       const isComplete =
-        !this.isIncomplete || (await synchronize().then(() => !this.isIncomplete || this.#shareRead()));
+        !this.isIncomplete || (await synchronize().then(() => !this.isIncomplete || this.#shareRead(true)));
       const spend = await this.findKnownTransfer(nonce);
       if (isComplete || spend !== undefined) return spend;
-      if (deadline.remainingMillis === 0) {
-        throw new CallError(
-          "UNAVAILABLE",
-          "coins that this key signed before the restore are not settled, and may pay this request; this call sent nothing, so repeat it later with the same request ID",
-        );
-      }
+      if (deadline.remainingMillis === 0) throw createIncompleteError();
       await sleep(computeBackoffMillis(attemptIndex));
     }
+  }
+
+  /** Searches every transfer that the ledger has at this call. */
+  async fetchTransfer(nonce: Hex): Promise<Spend | undefined> {
+    await this.#runningRead?.catch(() => {});
+    await this.#shareRead(false);
+    return this.findKnownTransfer(nonce);
+  }
+
+  /** Call this in the turn that selects a new transfer's coins, because a refresh may have followed `findTransfer`. */
+  requireComplete(): void {
+    if (this.isIncomplete && this.#isLedgerUpgraded) throw createIncompleteError();
   }
 
   /**
@@ -87,34 +116,62 @@ export class EarlierTransfers {
    */
   async startRead(): Promise<void> {
     if (!this.isIncomplete) return;
-    const read = this.#shareRead().catch(() => {});
+    const read = this.#awaitReadBriefly(this.#shareRead(true));
     if (this.#hasStarted) return;
     this.#hasStarted = true;
-    await Promise.race([read, sleepInBackground(FIRST_READ_TIMEOUT_MILLIS)]);
+    await read;
   }
 
-  #shareRead(): Promise<boolean> {
-    this.#runningRead ??= this.#readPartitions().finally(() => {
+  async #awaitReadBriefly(read: Promise<boolean>): Promise<void> {
+    await Promise.race([read.catch(() => {}), this.#readTimeout]);
+  }
+
+  #shareRead(followsRefresh: boolean): Promise<boolean> {
+    if (this.#runningRead === undefined) this.#readTimeout = sleepInBackground(READ_TIMEOUT_MILLIS);
+    this.#runningRead ??= this.#readPartitions(followsRefresh).finally(() => {
       this.#runningRead = undefined;
     });
     return this.#runningRead;
   }
 
   /** Returns false if a later read may find a further transfer. A ledger that is not upgraded lists none. */
-  async #readPartitions(): Promise<boolean> {
+  async #readPartitions(followsRefresh: boolean): Promise<boolean> {
     const { context } = this;
     const { network, owner, state } = context;
-    const isLastRead = !hasUntrackedCoins(state);
+    const isSettled = followsRefresh && !hasUntrackedCoins(state);
+    const { foreignOffsetCount } = state;
     const partitions = context.knownCommittees.map(({ id }) => network.getOwnerPartition({ committeeId: id, owner }));
-    let isListed = await this.fundings.readFundings();
+    let isListed = !followsRefresh || (await this.fundings.readFundings());
     for (const partition of new Set(partitions)) isListed = (await this.#readPages(partition)) && isListed;
-    if (isLastRead && isListed) await state.write([state.pendingScans.set(SCAN_KEY, false)]);
+    const isLastRead = isSettled && foreignOffsetCount === state.foreignOffsetCount;
+    const height = partitions.map((partition) => this.#getNextPosition(partition).height).reduce(getMinimum);
+    this.#isLedgerUpgraded = isListed;
+    await state.write([
+      ...(isLastRead && isListed ? [state.pendingScans.set(SCAN_KEY, false)] : []),
+      ...state.transferHeights.update(SCAN_KEY, height),
+    ]);
     return isLastRead || !isListed;
+  }
+
+  #getNextPosition(partition: Endpoint): Position {
+    const height = this.context.state.transferHeights.entries.get(SCAN_KEY) ?? 1n;
+    return this.#nextPositionByPartition.get(partition) ?? { height, blockIndex: 0, eventIndex: 0 };
+  }
+
+  /** The wallet's own transfers are left out, because their requests expire. So are its moves, which pay nobody. */
+  #restoreTransfer(spend: Spend): Change[] {
+    const { network, state } = this.context;
+    const isOwn = state.history.findEntry(computeSpendId(network.networkId, spend))?.kind === "sent";
+    if (isOwn || (paysOwner(spend) && !this.isIncomplete)) return [];
+    return [
+      { key: TRANSFER_PREFIX + spend.paymentId.nonce, value: encode(transferCodec, spend) },
+      ...state.pendingScans.update(SCAN_KEY, true),
+    ];
   }
 
   #restoreSpend(spend: Spend): Change[] {
     const { owner, payee, paymentId } = spend;
-    if (payee.kind === "lock") return [{ key: TRANSFER_PREFIX + paymentId.nonce, value: encode(transferCodec, spend) }];
+    if (payee.kind === "lock") return this.#restoreTransfer(spend);
     const digest = computeInvoiceDigest(this.context.network.networkId, owner, payee.account, paymentId);
     return this.invoices.has(digest) ? [] : this.invoices.add(digest);
   }
@@ -123,11 +180,7 @@ export class EarlierTransfers {
   async #readPages(partition: Endpoint): Promise<boolean> {
     const { ledger, owner, state } = this.context;
     for (let hasMore = true; hasMore;) {
-      const page = await ledger.readTransfers(
-        partition,
-        owner,
-        this.#nextPositionByPartition.get(partition) ?? FIRST_POSITION,
-      );
+      const page = await ledger.readTransfers(partition, owner, this.#getNextPosition(partition));
       if (page === null) return false;
       await state.write(page.spends.flatMap((spend) => this.#restoreSpend(spend)));
       this.#nextPositionByPartition.set(partition, page.next);

@@ -2,6 +2,7 @@ import { encode, type Hex } from "./codec.js";
 import type { LedgerOutcome, LockStatus, SignedOperation } from "./ledger.js";
 import { amountCodec, computeLockId } from "./objects.js";
 import type { Change } from "./store.js";
+import { CallError } from "./transport.js";
 import type { WalletContext } from "./wallet-context.js";
 import { deriveOperationNonce } from "./wallet-earlier-fundings.js";
 import type { EarlierTransfers } from "./wallet-earlier-transfers.js";
@@ -145,10 +146,13 @@ export class LockFunder {
     await state.write(lockIds.filter(isFinished).map((lockId) => state.withdrawals.delete(lockId)));
   }
 
-  /** Returns the lock that this request has funded before the wallet's store existed. */
+  /** Returns the lock that this request has funded outside the wallet's store. */
   async #findEarlierLockId(requestKey: string, requestNonce: Hex, amount: bigint): Promise<Hex | undefined> {
     const { fundings, isIncomplete } = this.earlier;
-    if (isIncomplete) await fundings.readFundings();
+    // A wallet that knows of no other store of its key also funds while the ledger's history is unavailable.
+    await fundings.readFundings().catch((error) => {
+      if (isIncomplete || !(error instanceof CallError)) throw error;
+    });
     if (await this.earlier.findKnownTransfer(requestNonce)) throw createReuseError(requestKey);
     const funding = await fundings.findFunding(requestNonce);
     if (funding === undefined) return undefined;

@@ -15,6 +15,7 @@ import { sumUnspentCoins } from "./wallet-balance.js";
 import { computeRecoveryDelayMillis } from "./wallet-clock.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
+import { recordForeignOffset } from "./wallet-earlier-transfers.js";
 import { WalletError } from "./wallet-error.js";
 import { recordFailure } from "./wallet-refunds.js";
 import { expireRequests } from "./wallet-requests.js";
@@ -238,18 +239,20 @@ export class Refresh {
   #mergeLock({ lock, proof, spentRanges, spentEnd, spentAmount, state: lockState }: LockStatus): Change[] {
     const { locks, progress, restoredLocks } = this.state;
     const lockId = computeLockId(this.network.networkId, lock);
+    const knownOffset = locks.entries.get(lockId)?.nextOffset ?? 0n;
+    const scanChanges = knownOffset < getMaximum(spentEnd, spentAmount) ? recordForeignOffset(this.state) : [];
     if (lockState === "fully_spent" || lockState === "reclaimed")
       return [
+        ...scanChanges,
         locks.delete(lockId),
         progress.delete(lockId),
         restoredLocks.delete(lockId),
         ...(lockState === "fully_spent" ? [this.state.relocks.delete(lockId)] : []),
       ];
-    const record = locks.entries.get(lockId);
-    const knownOffset = record?.nextOffset ?? 0n;
     if (knownOffset < spentEnd) this.#suspectLockIds.add(lockId);
     const hiddenAmount = sumIntervals(spentRanges) - spentAmount;
     return [
+      ...scanChanges,
       ...locks.update(lockId, {
         lock,
         proof: restoredLocks.entries.has(lockId) ? undefined : proof,
@@ -359,7 +362,10 @@ export class Refresh {
         const [record, offset] = [locks.entries.get(lockId), offsets[index]];
         if (record === undefined || offset === undefined) return [];
         const nextOffset = getMaximum(record.nextOffset, getMinimum(offset, record.lock.amount));
-        const update = locks.update(lockId, { ...record, proof: record.proof ?? proofsById.get(lockId), nextOffset });
+        const update = [
+          ...(nextOffset > record.nextOffset ? recordForeignOffset(this.state) : []),
+          ...locks.update(lockId, { ...record, proof: record.proof ?? proofsById.get(lockId), nextOffset }),
+        ];
         return isRestored(lockId) ? [...update, restoredLocks.delete(lockId)] : update;
       });
       await this.state.write(changes);

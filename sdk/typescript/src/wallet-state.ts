@@ -127,6 +127,8 @@ export class WalletState {
   readonly releaseTimers = new Map<string, number>();
   /** By lock ID and offset, the consumed ranges of locks with hidden coins, which no reading of the ledger can confirm. */
   readonly unconfirmedRanges = new Map<string, Input>();
+  /** Counts the discoveries of coins that another store of the key has signed. */
+  foreignOffsetCount = 0;
 
   private constructor(
     readonly store: Store,
@@ -145,6 +147,8 @@ export class WalletState {
     readonly scans: Table<boolean>,
     /** Has an entry that is true while the key may have made transfers that this store lacks. */
     readonly pendingScans: Table<boolean>,
+    /** Has one entry: the store knows every transfer of the key in the batches below this height. */
+    readonly transferHeights: Table<bigint>,
     /** By lock ID, what the wallet locks again after a reclaim that it has queued by itself. */
     readonly relocks: Table<{ amount: bigint; fallbackTimeMillis: bigint }>,
     /** By ID, the new locks into which the user's reclaimed coins move, until their reclaim is queued. */
@@ -177,6 +181,7 @@ export class WalletState {
       await Table.load(store, "restored/", bool),
       await Table.load(store, "scan/", bool),
       await Table.load(store, "pending-scan/", prefixed(1, bool)),
+      await Table.load(store, "transfer-height/", prefixed(1, varint)),
       await Table.load(store, "relock/", prefixed(1, struct({ amount: varint, fallbackTimeMillis: varint }))),
       await Table.load(store, "withdrawal/", prefixed(1, bool)),
       await Table.load(store, "moved/", prefixed(1, list(hashCodec))),
@@ -254,8 +259,12 @@ export function getSpend({ payment }: PaymentRecord): Spend {
   return payment.signedSpend.spend;
 }
 
-export function paysOwner({ payee, owner }: Spend): boolean {
-  return (payee.kind === "account" ? payee.account : payee.terms.owner) === owner;
+export function paysOwner(spend: Spend): boolean {
+  return getPayeeKey(spend) === spend.owner;
+}
+
+export function getPayeeKey({ payee }: Spend): Hex {
+  return payee.kind === "account" ? payee.account : payee.terms.owner;
 }
 
 /** Returns the ID and the lock that `spend` creates for its own owner, or `undefined` for any other spend. */

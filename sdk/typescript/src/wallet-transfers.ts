@@ -25,11 +25,15 @@ import { reachesPayee } from "./wallet-refresh.js";
 import { createRequestKey, createReuseError, markAnswered, type RequestOptions } from "./wallet-requests.js";
 import type { Selection } from "./wallet-selection.js";
 import type { SpendSigner } from "./wallet-spends.js";
-import { getSpend } from "./wallet-state.js";
+import { getPayeeKey, getSpend } from "./wallet-state.js";
 
 const TRANSFER_TIMEOUT_MILLIS = 10_000;
 
 export type TransferOutcome = { spendId: Hex } & ({ kind: "accepted" } | { kind: "pending" } | Refused);
+
+function isTransferOf(spend: Spend, recipient: Hex, amount: bigint): boolean {
+  return getPayeeKey(spend) === recipient && sumAmounts(spend.inputs) === amount;
+}
 
 /** Signs spends to new locks, and submits them until the ledger has them or a gateway refuses them. */
 export class TransferSender {
@@ -48,12 +52,14 @@ export class TransferSender {
     encode(amountCodec, amount);
     const owner = validatePublicKey(recipient);
     const requestKey = createRequestKey(context.state, options?.requestId);
-    const select = () => this.spends.selectInputs(amount);
+    const select = () => {
+      this.earlier.requireComplete();
+      return this.spends.selectInputs(amount);
+    };
     const recordRequest = (transfer: Spend) => [
       context.state.requests.set(requestKey, { transfer, funding: undefined, answeredAtMillis: undefined }),
     ];
-    const isEqual = (spend: Spend | undefined) =>
-      spend?.payee.kind === "lock" && spend.payee.terms.owner === owner && sumAmounts(spend.inputs) === amount;
+    const isEqual = (spend: Spend | undefined) => spend !== undefined && isTransferOf(spend, owner, amount);
     const startTransfer = async (): Promise<TransferOutcome> => {
       const nonce = await this.earlier.deriveNonce(requestKey);
       const paid = await this.earlier.findTransfer(nonce, this.synchronize);
@@ -132,16 +138,26 @@ export class TransferSender {
   async #readOutcome(spend: Spend, code: RefusalCode): Promise<TransferOutcome> {
     const { ledger, network, state } = this.context;
     const spendId = computeSpendId(network.networkId, spend);
+    let paid: Spend | undefined;
     try {
       await this.synchronize();
       const wasConsumed = isConsumed(state, spend);
       if (reachesPayee(await ledger.getSpendStatus(spend))) return { spendId, kind: "accepted" };
-      if (wasConsumed) return { spendId, kind: "refused", code };
+      if (wasConsumed) {
+        // The spend that took the coins may be of the same request, signed by another store of the key.
+        paid = await this.earlier.fetchTransfer(spend.paymentId.nonce);
+        if (paid === undefined) return { spendId, kind: "refused", code };
+      }
     } catch (error) {
       // A `WalletError` of the synchronization concerns another operation.
       if (!(error instanceof CallError || error instanceof WalletError)) throw error;
     }
-    return { spendId, kind: "pending" };
+    if (paid === undefined) return { spendId, kind: "pending" };
+    const paidId = computeSpendId(network.networkId, paid);
+    if (!isTransferOf(paid, getPayeeKey(spend), sumAmounts(spend.inputs))) {
+      throw createReuseError(`the request ID of transfer ${paidId}`);
+    }
+    return { spendId: paidId, kind: "accepted" };
   }
 
   async #submitTransfer(recordKey: string, payment: Payment): Promise<TransferOutcome> {

@@ -251,6 +251,33 @@ test("a restored wallet signs no transfer while an earlier one has not reached t
   assert.equal((await restored.send(ANCHORS.ledgerKey, 1n, { requestId: "order-2" })).kind, "accepted");
 });
 
+for (const amount of [400n, 1_000n]) {
+  for (const mode of ["stale", "synchronized", "synchronized without the index", "stale without the index"]) {
+    test(`an older copy pays a request ID once, with amount=${amount} and mode=${mode}`, async (context) => {
+      const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n, 1_000n);
+      transport.startGateways();
+      const copy = await openAfterCrash();
+      const request = [ANCHORS.ledgerKey, amount, { requestId: "order-1" }] as const;
+      const outcome = await wallet.send(...request);
+      // The copy's transfer has a later fallback time, and so is another spend.
+      transport.sealBatches(3n);
+      const workingHandlers = { ...transport.handlers };
+      if (mode.endsWith("index")) {
+        transport.handlers[READ_TRANSFERS] = () => Promise.reject(new CallError("FORBIDDEN", "the mock fails"));
+      }
+      if (mode.startsWith("synchronized")) await copy.synchronize();
+
+      if (mode === "synchronized without the index") await assert.rejects(copy.send(...request), { name: "CallError" });
+      if (mode === "stale without the index") assert.equal((await copy.send(...request)).kind, "pending");
+      Object.assign(transport.handlers, workingHandlers);
+
+      assert.deepEqual(await copy.send(...request), outcome);
+      assert.equal((await copy.send(ANCHORS.ledgerKey, 1n, { requestId: "order-2" })).kind, "accepted");
+      assert.equal(copy.getBalance().spendable, 1_999n - amount);
+    });
+  }
+}
+
 test("a restored wallet recognizes the request ID of a funding", async (context) => {
   const { wallet, transport } = await createWallet(context);
   transport.sealBatches(5n);

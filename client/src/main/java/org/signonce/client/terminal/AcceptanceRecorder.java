@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.signonce.client.dispatch.GatewayRouter;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.codec.Empty;
@@ -131,7 +132,8 @@ final class AcceptanceRecorder {
         environment
                 .getNetwork()
                 .call(
-                        router.selectGateway(tap.paymentId().nonceLow(), failureCount),
+                        router.selectGateway(
+                                Math.floorMod(tap.paymentId().nonceLow(), PartitionKey.LIMIT), failureCount),
                         GatewayMethods.RECORD_ACCEPTANCE,
                         tap,
                         CALL_TIMEOUT,

@@ -16,7 +16,7 @@ import org.signonce.protocol.crypto.Signature;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
-/** Copies the fundings that a key made before its wallet's log existed from the ledger, and answers their repetition. */
+/** Copies the fundings that a key made outside its wallet's log from the ledger, and answers their repetition. */
 final class FundingRestorer {
     /** Bounds the read for a key that also receives payments. */
     private static final int MAX_PAGE_COUNT = 64;
@@ -32,13 +32,11 @@ final class FundingRestorer {
 
     /** Completes with false if the ledger is not upgraded, and so lists no fundings yet. */
     CompletableFuture<Boolean> readFundings() {
-        if (!store.state.lacksEarlierTransfers) {
-            return CompletableFuture.completedFuture(true);
-        }
         if (lastRead.isCompletedExceptionally() || !lastRead.getNow(true)) {
             lastRead = readPages(Long.MAX_VALUE, MAX_PAGE_COUNT);
         }
-        return lastRead;
+        // A wallet that knows of no other store of its key also funds while the ledger's history is unavailable.
+        return store.state.lacksEarlierTransfers ? lastRead : lastRead.exceptionally(_ -> false);
     }
 
     /** Returns the lock of the earlier funding with {@code nonce}, or an empty value if there is none. */

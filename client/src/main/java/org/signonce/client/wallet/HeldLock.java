@@ -89,8 +89,6 @@ final class HeldLock implements Encodable {
         settledRanges = status.spentRanges();
         reclaimQueued = status.state() == LockStatus.State.RECLAIM_QUEUED;
         hiddenAmount = Math.max(0, settledRanges.getTotalLength() - status.spentAmount());
-        offsetSuspect |= settledRanges.getHighestEnd() > nextOffset;
-        advanceTo(settledRanges.getHighestEnd());
     }
 
     /** Records a spend that settled after the lock was read. */

@@ -90,12 +90,29 @@ final class HistoryLog {
                 ? Key.ofTransfer(spend.paymentId())
                 : new Key(record.entry().id().word0(), record.entry().id().word1());
         if (!positionsByKey.containsKey(key)) {
-            putNewest(
-                    positionsByKey,
-                    key,
-                    log.append(key.beginRecord(ENTRY_FORMAT).write(record).toByteArray()));
-            seal.scheduleUpdate();
+            writeRecord(key, record);
         }
+    }
+
+    /** Adds a transfer that the ledger has paid, in place of a failed spend of its request. Completes with whether it was missing. */
+    CompletableFuture<Boolean> appendPaidTransfer(Spend spend) {
+        return findTransfer(spend.paymentId())
+                .map(read -> read.thenApply(record -> record.entry().state() != HistoryEntry.State.COMPLETED))
+                .orElseGet(() -> CompletableFuture.completedFuture(true))
+                .thenApply(isMissing -> {
+                    if (isMissing) {
+                        writeRecord(Key.ofTransfer(spend.paymentId()), HistoryRecord.ofRestoredTransfer(spend));
+                    }
+                    return isMissing;
+                });
+    }
+
+    private void writeRecord(Key key, HistoryRecord record) {
+        putNewest(
+                positionsByKey,
+                key,
+                log.append(key.beginRecord(ENTRY_FORMAT).write(record).toByteArray()));
+        seal.scheduleUpdate();
     }
 
     Optional<CompletableFuture<HistoryRecord>> findTransfer(PaymentId paymentId) {
@@ -187,7 +204,7 @@ final class HistoryLog {
     }
 
     private static <V> void putNewest(SequencedMap<Key, V> values, Key key, V value) {
-        values.put(key, value);
+        values.putLast(key, value);
         if (values.size() > MAX_RECORDS) {
             values.pollFirstEntry();
         }

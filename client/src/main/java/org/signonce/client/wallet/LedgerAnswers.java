@@ -105,6 +105,7 @@ final class LedgerAnswers {
             // The ledger does not tell whether the user or the maintenance of a lost device has queued the reclaim.
             held.isWithdrawn = status.state() == LockStatus.State.RECLAIM_QUEUED;
         }
+        state.observeOffset(held, Math.max(status.spentRanges().getHighestEnd(), status.spentAmount()));
         switch (status.state()) {
             case OPEN, RECLAIM_QUEUED -> held.update(status);
             case FULLY_SPENT -> state.locks.remove(held.id);

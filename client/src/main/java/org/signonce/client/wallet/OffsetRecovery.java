@@ -61,7 +61,8 @@ final class OffsetRecovery {
                                 .sorted(Comparator.reverseOrder())
                                 .toList();
                         HeldLock held = locks.get(index);
-                        held.advanceTo(offsets.get(computeRank(committee, offsets.size(), held.offsetKnown) - 1));
+                        state.observeOffset(
+                                held, offsets.get(computeRank(committee, offsets.size(), held.offsetKnown) - 1));
                         held.offsetKnown = true;
                         held.offsetSuspect = false;
                     }

@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallFailedException;
 
-/** Delays a restored wallet's new transfers until it knows every earlier one, any of which may have the same request ID. */
+/** Delays a wallet's new transfers until it knows every earlier one, any of which may have the same request ID. */
 record RestoreBarrier(WalletContext context, WalletRefresher refresher, RangeRecovery recovery) {
     /** Covers the default release delay and a release. */
     private static final long TIMEOUT_MILLIS = 15_000;
@@ -15,7 +15,20 @@ record RestoreBarrier(WalletContext context, WalletRefresher refresher, RangeRec
 
     /** Completes early once {@code isRequestKnown}. Fails with {@code UNAVAILABLE} while coins that were signed elsewhere stay unsettled. */
     CompletableFuture<Void> awaitEarlierTransfers(BooleanSupplier isRequestKnown) {
-        return pollLedger(isRequestKnown, context.environment().getMonotonicMillis() + TIMEOUT_MILLIS);
+        long deadlineMillis = context.environment().getMonotonicMillis() + TIMEOUT_MILLIS;
+        if (context.store().state.lacksEarlierTransfers || isRequestKnown.getAsBoolean()) {
+            return pollLedger(isRequestKnown, deadlineMillis);
+        }
+        // The transfer needs the time next, so an unreachable ledger costs one timeout.
+        var _ = refresher.readRecentTime();
+        return refresher.getRestorer().tryRead().thenCompose(_ -> pollLedger(isRequestKnown, deadlineMillis));
+    }
+
+    static CallFailedException createFailure() {
+        return new CallFailedException(
+                ErrorCode.UNAVAILABLE,
+                "coins that this key signed before the restore, or on another device, are not settled, and may pay this request;"
+                        + " this call sent nothing, so repeat it later with the same request ID");
     }
 
     private CompletableFuture<Void> pollLedger(BooleanSupplier isRequestKnown, long deadlineMillis) {
@@ -27,10 +40,7 @@ record RestoreBarrier(WalletContext context, WalletRefresher refresher, RangeRec
                 return CompletableFuture.completedFuture(null);
             }
             if (context.environment().getMonotonicMillis() >= deadlineMillis) {
-                throw new CallFailedException(
-                        ErrorCode.UNAVAILABLE,
-                        "coins that this key signed before the restore are not settled, and may pay this request; this call sent"
-                                + " nothing, so repeat it later with the same request ID");
+                throw createFailure();
             }
             return recovery.recoverRanges(/* repeatsAll= */ false)
                     .thenCompose(_ -> Futures.delay(context.environment(), POLL_INTERVAL))

@@ -14,19 +14,22 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
- * Copies the transfers and payments that a key made before its wallet's log existed from the ledger into its store, where a repeated request
- * finds them. It reads on until the ledger has consumed every coin that was signed elsewhere, because such a coin may belong to a
- * transfer that is still on its way.
+ * Copies the transfers and payments that a key made outside its wallet's log from the ledger into its store, where a repeated request
+ * finds them. While the wallet knows that it lacks some, it reads on until the ledger has consumed every coin that was signed
+ * elsewhere, because such a coin may belong to a transfer that is still on its way.
  */
 final class TransferRestorer {
-    private static final Duration FIRST_READ_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
     private final WalletContext context;
     private final WalletState state;
     private final FundingRestorer fundings;
     private final Map<Integer, PaymentEvent.Position> nextPositionByPartition = new HashMap<>();
     private CompletableFuture<Boolean> lastRead = CompletableFuture.completedFuture(true);
+    private CompletableFuture<Void> lastReadTimeout = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> pendingRecords = CompletableFuture.completedFuture(null);
     private boolean hasStarted;
+    private boolean isLedgerUpgraded = true;
 
     TransferRestorer(WalletContext context, FundingRestorer fundings) {
         this.fundings = fundings;
@@ -42,13 +45,47 @@ final class TransferRestorer {
         if (!state.lacksEarlierTransfers || !lastRead.isDone()) {
             return CompletableFuture.completedFuture(null);
         }
-        lastRead = readPartitions();
+        beginRead(/* followsRefresh= */ true);
         if (hasStarted) {
             return CompletableFuture.completedFuture(null);
         }
         hasStarted = true;
-        return CompletableFuture.anyOf(
-                lastRead.exceptionally(_ -> false), Futures.delay(context.environment(), FIRST_READ_TIMEOUT));
+        return awaitReadBriefly();
+    }
+
+    /**
+     * Reads what another store of the key may have paid unnoticed, as the original of a restored copy. The result never fails and
+     * waits only briefly, because a transfer does not depend on the ledger.
+     */
+    CompletableFuture<?> tryRead() {
+        if (lastRead.isDone()) {
+            beginRead(/* followsRefresh= */ false);
+        }
+        return awaitReadBriefly();
+    }
+
+    /** Completes once the store holds every transfer that the ledger has at this call. */
+    CompletableFuture<?> readCurrentTransfers() {
+        return lastRead.handle((_, _) -> null).thenCompose(_ -> {
+            if (lastRead.isDone()) {
+                beginRead(/* followsRefresh= */ false);
+            }
+            return lastRead;
+        });
+    }
+
+    /** Returns whether the ledger lists transfers that the store is known to lack. */
+    boolean isIncomplete() {
+        return state.lacksEarlierTransfers && isLedgerUpgraded;
+    }
+
+    private void beginRead(boolean followsRefresh) {
+        lastReadTimeout = Futures.delay(context.environment(), READ_TIMEOUT);
+        lastRead = readPartitions(followsRefresh);
+    }
+
+    private CompletableFuture<?> awaitReadBriefly() {
+        return CompletableFuture.anyOf(lastRead.exceptionally(_ -> false), lastReadTimeout);
     }
 
     /** Completes with false if a later read may find a further transfer. A ledger that is not upgraded lists none. */
@@ -66,40 +103,60 @@ final class TransferRestorer {
                         || !tracked.addPrefix(held.id, held.nextOffset).isEmpty());
     }
 
-    private CompletableFuture<Boolean> readPartitions() {
-        boolean isLastRead = !hasUntrackedCoins();
+    private CompletableFuture<Boolean> readPartitions(boolean followsRefresh) {
+        boolean isSettled = followsRefresh && !hasUntrackedCoins();
+        long foreignOffsetCount = state.foreignOffsetCount;
         List<Integer> partitions = context.committees().listCommitteeIds().stream()
                 .map(committeeId -> context.ledger().getRouting().getLockPartition(committeeId, state.owner))
                 .distinct()
                 .toList();
         return Futures.collect(List.of(
-                        fundings.readFundings(),
+                        followsRefresh ? fundings.readFundings() : CompletableFuture.completedFuture(true),
                         new TransferPageMerger(this::readPage, this::applyPage).mergePartitions(partitions)))
-                .thenCompose(
-                        results -> context.store().history.commitRecords().thenApply(_ -> !results.contains(false)))
+                .thenCompose(results -> pendingRecords
+                        .thenCompose(_ -> context.store().history.commitRecords())
+                        .thenApply(_ -> !results.contains(false)))
                 .thenApply(isListed -> {
+                    boolean isLastRead = isSettled && foreignOffsetCount == state.foreignOffsetCount;
+                    isLedgerUpgraded = isListed;
                     state.lacksEarlierTransfers &= !(isLastRead && isListed);
+                    state.nextTransferHeight = partitions.stream()
+                            .mapToLong(partition -> getNextPosition(partition).height())
+                            .min()
+                            .orElse(state.nextTransferHeight);
                     context.store().saveCheckpoint();
                     return isLastRead || !isListed;
                 });
     }
 
+    private PaymentEvent.Position getNextPosition(int partition) {
+        return nextPositionByPartition.getOrDefault(
+                partition, PaymentEvent.Position.createStartOfBatch(state.nextTransferHeight));
+    }
+
     private void restoreSpend(Spend spend) {
+        OpenSpend open = state.openSpends.get(spend.paymentId());
         if (spend.isMerchantPayment()) {
             if (!context.store().hasPaid(spend.payee().key(), spend.paymentId())) {
                 state.recentInvoices.add(
                         state.computeInvoiceDigest(spend.payee().key(), spend.paymentId()));
             }
-        } else if (!state.openSpends.containsKey(spend.paymentId())) {
-            context.store().history.appendRecord(HistoryRecord.ofRestoredTransfer(spend));
+        } else if (open == null || !open.spend.equals(spend)) {
+            if (open != null) {
+                open.abandonTransfer();
+            }
+            pendingRecords = CompletableFuture.allOf(
+                    pendingRecords,
+                    context.store()
+                            .history
+                            .appendPaidTransfer(spend)
+                            .thenAccept(isMissing -> state.lacksEarlierTransfers |= isMissing));
         }
     }
 
     /** Returns an empty value if the partition is not upgraded, and so lists no transfers yet. */
     private CompletableFuture<Optional<TransferPage>> readPage(int partition) {
-        var query = new TransferQuery(
-                state.owner,
-                nextPositionByPartition.getOrDefault(partition, PaymentEvent.Position.createStartOfBatch(1)));
+        var query = new TransferQuery(state.owner, getNextPosition(partition));
         return Futures.<CallResult<TransferPage>>capture(
                         callback -> context.ledger().readTransfers(partition, query, callback))
                 .thenApply(result -> result instanceof CallResult.Failure<TransferPage> failure

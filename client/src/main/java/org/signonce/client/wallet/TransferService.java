@@ -1,6 +1,7 @@
 package org.signonce.client.wallet;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.signonce.protocol.Input;
@@ -79,6 +80,9 @@ final class TransferService {
                                         amount,
                                         () -> repeatTransfer(payout, requestKey).orElseGet(() -> {
                                             requests.validateNewKey(requestKey);
+                                            if (refresher.getRestorer().isIncomplete()) {
+                                                throw RestoreBarrier.createFailure();
+                                            }
                                             return submitTransfer(createTransfer(
                                                     funds.selectInputs(amount),
                                                     recipient,
@@ -132,11 +136,36 @@ final class TransferService {
                 .refresh()
                 .thenCompose(_ -> findFinished(spend)
                         .orElseGet(() -> state.isConsumed(spend)
-                                ? CompletableFuture.failedFuture(createFailure(spend))
+                                ? confirmFailure(spend)
                                 : CompletableFuture.completedFuture(new Transfer(spend, isCertified(spend), null))))
-                .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof CallFailedException
-                        ? CompletableFuture.completedFuture(new Transfer(spend, isCertified(spend), null))
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> mapOutageToPending(spend, failure));
+    }
+
+    private CompletableFuture<Transfer> mapOutageToPending(Spend spend, Throwable failure) {
+        return Futures.unwrap(failure) instanceof CallFailedException
+                ? CompletableFuture.completedFuture(new Transfer(spend, isCertified(spend), null))
+                : CompletableFuture.failedFuture(failure);
+    }
+
+    /** The spend that took the coins may be of the same request, signed by another store of the key. */
+    private CompletableFuture<Transfer> confirmFailure(Spend spend) {
+        return refresher
+                .getRestorer()
+                .readCurrentTransfers()
+                .thenCompose(_ -> store.history.findTransfer(spend.paymentId()).orElseThrow(() -> createFailure(spend)))
+                .thenApply(record -> findPaidTransfer(spend, record).orElseThrow(() -> createFailure(spend)))
+                .exceptionallyCompose(failure -> mapOutageToPending(spend, failure));
+    }
+
+    private static Optional<Transfer> findPaidTransfer(Spend spend, HistoryRecord record) {
+        if (record.entry().state() != HistoryEntry.State.COMPLETED) {
+            return Optional.empty();
+        }
+        Spend paid = Objects.requireNonNull(record.spend(), "spend of a transfer");
+        if (!new Payout(spend.payee().key(), spend.amount()).matchesSpend(paid)) {
+            throw RequestTable.createReuseError("the request ID of transfer " + paid.id());
+        }
+        return Optional.of(new Transfer(paid, true, null));
     }
 
     private boolean isCertified(Spend spend) {
@@ -159,12 +188,9 @@ final class TransferService {
     private Optional<CompletableFuture<Transfer>> findFinished(Spend spend) {
         return store.history
                 .findTransfer(spend.paymentId())
-                .map(read -> read.thenApply(record -> {
-                    if (record.entry().state() != HistoryEntry.State.COMPLETED) {
-                        throw createFailure(spend);
-                    }
-                    return new Transfer(spend, true, null);
-                }));
+                .map(read -> read.thenCompose(record -> findPaidTransfer(spend, record)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> confirmFailure(spend))));
     }
 
     private static WalletException createFailure(Spend spend) {

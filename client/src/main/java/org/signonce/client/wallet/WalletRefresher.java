@@ -96,6 +96,10 @@ final class WalletRefresher {
         return result;
     }
 
+    TransferRestorer getRestorer() {
+        return restorer;
+    }
+
     /** Refreshes, and reads the key's earlier transfers: see {@link TransferRestorer#awaitRead}. */
     CompletableFuture<Boolean> readEarlierTransfers() {
         return refresh().thenCompose(_ -> restorer.awaitRead());

@@ -75,6 +75,12 @@ final class WalletState implements Encodable {
     /** Whether the key may have made transfers that the history lacks: see {@link TransferRestorer}. */
     boolean lacksEarlierTransfers;
 
+    /** The history holds every transfer of the key in the batches below this one, or held it once. */
+    long nextTransferHeight = 1;
+
+    /** Counts the discoveries of coins that another store of the key has signed. It is not stored. */
+    long foreignOffsetCount;
+
     /** The last result of {@link CommitteeSelector#computePenalties}, because a payment cannot read the registry. */
     Map<Integer, Long> committeePenalties = new TreeMap<>();
 
@@ -120,6 +126,9 @@ final class WalletState implements Encodable {
             // Earlier versions kept a funding's request after a payment from its lock, or its refusal.
             state.forgetUsedFundings();
         }
+        if (version >= 6) {
+            state.nextTransferHeight = reader.readVarint();
+        }
         return state;
     }
 
@@ -156,6 +165,17 @@ final class WalletState implements Encodable {
         writeCommitteeValues(writer, returnBalances);
         writer.writeVarint(relockAmount).writeVarint(relockTimeMillis);
         writer.writeVarint(withdrawnAmount).writeVarint(withdrawalHeight).writeBoolean(lacksEarlierTransfers);
+        writer.writeVarint(nextTransferHeight);
+    }
+
+    /** Applies an offset that the ledger or the guarantors report. Coins above the wallet's own may have paid any request. */
+    void observeOffset(HeldLock held, long offset) {
+        if (Math.min(offset, held.lock.amount()) > held.nextOffset) {
+            held.advanceTo(offset);
+            held.offsetSuspect = true;
+            lacksEarlierTransfers = true;
+            foreignOffsetCount++;
+        }
     }
 
     HeldLock addLock(Lock lock, boolean offsetKnown) {

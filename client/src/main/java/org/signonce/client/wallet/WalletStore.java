@@ -28,10 +28,11 @@ final class WalletStore {
     private static final String LOG_NAME = "wallet";
     private static final String ARCHIVE_NAME = "paid-invoices";
 
-    /** Versions 2 to 5 extend the checkpoint. Records of earlier versions are still read. */
-    private static final int VERSION = 5;
+    /** Versions 2 to 6 extend the checkpoint. Records of earlier versions are still read. */
+    private static final int VERSION = 6;
 
     private static final int FIRST_VERSION_WITH_HISTORY = 4;
+    private static final int FIRST_VERSION_WITH_TRANSFER_HEIGHT = 6;
     private static final int MAX_SPENDS_PER_CHECKPOINT = 10_000;
     private static final int MAX_RECENT_INVOICES = 1_024;
 
@@ -85,6 +86,9 @@ final class WalletStore {
         if (archive.getAddedCount() < state.archivedInvoiceCount) {
             throw new CorruptDataException("snapshot %s has %d invoices, expected at least %d"
                     .formatted(ARCHIVE_NAME, archive.getAddedCount(), state.archivedInvoiceCount));
+        }
+        if (checkpoint.version() < FIRST_VERSION_WITH_TRANSFER_HEIGHT && !state.lacksEarlierTransfers) {
+            state.nextTransferHeight = Math.max(1, parameters.getFirstHeightAtOrAfter(clock.ledgerTimeMillis()));
         }
         savedState = state.encode();
         savedTimeMillis = clock.ledgerTimeMillis();

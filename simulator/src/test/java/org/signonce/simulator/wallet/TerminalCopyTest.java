@@ -27,7 +27,21 @@ import org.signonce.runtime.simulated.SimulatedDisk;
 
 /** A copy of a terminal's directory that was made during a tap. */
 class TerminalCopyTest {
-    private final Shop shop = new Shop(1);
+    private Shop shop = new Shop(1);
+
+    @Test
+    void notesAcceptancesInANetworkWithSeveralCommittees() {
+        shop = Shop.createWithCommittees(1, 3, 4, 2, 1);
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        openTerminal();
+
+        for (int count = 0; count < 20; count++) {
+            device.payAccepted(10);
+            shop.simulation.runFor(Duration.ofSeconds(3));
+        }
+
+        assertThat(shop.getMerchantBalance()).isEqualTo(200);
+    }
 
     @ParameterizedTest
     @CsvSource({"true, 300", "false, 100"})

@@ -1,0 +1,25 @@
+# An older copy of a wallet paid a request ID again
+
+**Found by** an independent tester (a model), twice.
+
+**How it showed.** A wallet's directory was put back from a backup, and `send` was repeated with its ID. After a refresh it paid again. Without one it reported the paid transfer as failed.
+A wallet that was restored from its key also paid again, if the crashed wallet's request reached the gateways after the restore.
+
+**Cause.** Only an empty store read its key's transfers, and only once. A failure was judged by the wallet's own spend, although the spend that took its coins had the same payment ID.
+
+**Fix,** in both SDKs:
+
+| Rule | What only this rule covers |
+|---|---|
+| Each new transfer first reads the key's transfers from a stored batch height, for up to 2 s. Each process reads the fundings before its first `fund` with an ID | The original funded a lock and spent all of it, so the copy never sees that lock |
+| Coins above the wallet's offset, on the ledger or at the guarantors, make it wait as a restored wallet does | The payment index is unavailable, or the original's transfer has not settled |
+| A failure is reported only after a complete read, and a paid spend replaces a failed one of its request | The copy signed the same coins while it could not read |
+
+A store of an earlier version starts at the batch of its last refresh. From the first batch, a full Java history would evict its newest entries for ones that it had already dropped.
+
+**What cannot hold.** A transfer must work while the ledger is down. A copy that reaches neither the ledger nor the index, and whose next coins the original has not signed, looks like the only store of its key.
+
+**Cost.** One ledger call for each partition before a new transfer, and up to 2 s while the index does not answer. The repetition of a failed transfer is pending while it does not.
+A second device with the same key stops the wallet's transfers until its coins have settled. The Java wallet log has version 6, and TypeScript stores one more record.
+
+**Tests.** `WalletCopyTest`, and the older copies in `wallet-retry.test.ts`.

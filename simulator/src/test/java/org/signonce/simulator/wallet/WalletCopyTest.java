@@ -1,0 +1,124 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.wallet.Payout;
+import org.signonce.client.wallet.Transfer;
+import org.signonce.protocol.Lock;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.rpc.CallFailedException;
+
+/** Requests that another store of the same key has paid, as after the restore of an older copy. */
+class WalletCopyTest {
+    private final Shop shop = new Shop(1);
+    private final PublicKey recipient = shop.credential.merchant();
+    private final Shop.Device original = shop.createWallet(Shop.MANUAL);
+
+    @ParameterizedTest
+    @CsvSource({"400, false", "400, true", "1000, false", "1000, true"})
+    void olderCopyRecognizesARequestId(long amount, boolean refreshesFirst) {
+        Shop.Device copy = copyWallet(original.fundLocks(1_000, 1_000));
+        Transfer first = sendOrder(original, amount);
+        shop.runBatches(3);
+        if (refreshesFirst) {
+            shop.await(copy.wallet.refresh());
+        }
+
+        assertIsRepetition(sendOrder(copy, amount), first);
+        assertThat(shop.await(copy.wallet.send(recipient, 100, "order-2")).isAccepted())
+                .isTrue();
+    }
+
+    @Test
+    void olderCopyRecognizesAListThatSpentALockWhichItNeverHeld() {
+        Shop.Device copy = copyWallet(original);
+        List<Payout> payouts = List.of(new Payout(recipient, 400), new Payout(recipient, 600));
+        shop.await(original.fundLocks(1_000).wallet.sendAll(payouts, "wages"));
+        shop.runBatches(3);
+        copy.fundLocks(1_000);
+
+        assertThat(shop.await(copy.wallet.sendAll(payouts, "wages"))).allMatch(Payout.Result::isAccepted);
+        assertThat(copy.wallet.getBalance().spendable()).isEqualTo(1_000);
+    }
+
+    @Test
+    void olderCopyRecognizesAFunding() {
+        Shop.Device copy = copyWallet(original);
+        shop.ledger.issueFunds(original.key.getPublicKey(), 1_000);
+        Lock lock = shop.await(original.wallet.fund(300, "top-up"));
+        shop.runBatches(3);
+
+        assertThat(shop.await(copy.wallet.fund(300, "top-up"))).isEqualTo(lock);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {400, 1_000})
+    void copyThatFindsCoinsSignedElsewhereSendsNothingUntilItHasReadTheTransfers(long amount) {
+        Shop.Device copy = copyWallet(original.fundLocks(1_000, 1_000));
+        Transfer first = sendOrder(original, amount);
+        shop.runBatches(3);
+        Cancellable loss = dropTransferReads();
+        shop.await(copy.wallet.refresh());
+
+        assertThatThrownBy(() -> sendOrder(copy, amount)).isInstanceOf(CallFailedException.class);
+        loss.cancel();
+        assertIsRepetition(sendOrder(copy, amount), first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void spendThatLostItsCoinsToTheSameRequestIsNotReportedAsRefused(boolean restarts) {
+        Shop.Device copy = copyWallet(original.fundLocks(1_000));
+        Transfer first = sendOrder(original, 400);
+        shop.runBatches(3);
+        Cancellable loss = dropTransferReads();
+
+        assertThat(sendOrder(copy, 400).isAccepted()).isFalse();
+        if (restarts) {
+            copy.restartAfterPowerLoss();
+        }
+        loss.cancel();
+        assertIsRepetition(sendOrder(copy, 400), first);
+    }
+
+    @Test
+    void restoredWalletRecognizesARequestThatArrivesAfterItsFirstRead() {
+        original.fundLocks(1_000);
+        Shop.Device restored = shop.restoreWallet(original.key, Shop.MANUAL);
+        shop.await(restored.wallet.refresh());
+        Transfer delayed = sendOrder(original, 400);
+        restored.awaitBalance(balance -> balance.spendable() == 600, Duration.ofSeconds(10));
+
+        assertIsRepetition(sendOrder(restored, 400), delayed);
+    }
+
+    private Shop.Device copyWallet(Shop.Device device) {
+        shop.await(device.wallet.awaitDurable());
+        Shop.Device copy = shop.restoreWallet(device.key, Shop.MANUAL);
+        copy.machine.losePower();
+        copy.machine.replaceDisk(device.machine.getDisk().copyDurable());
+        copy.restartAfterPowerLoss();
+        return copy;
+    }
+
+    private Cancellable dropTransferReads() {
+        return shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.READ_TRANSFERS));
+    }
+
+    private Transfer sendOrder(Shop.Device device, long amount) {
+        return shop.await(device.wallet.send(recipient, amount, "order-1"));
+    }
+
+    private static void assertIsRepetition(Transfer repeated, Transfer first) {
+        assertThat(repeated).extracting(Transfer::spend, Transfer::isAccepted).containsExactly(first.spend(), true);
+    }
+}
