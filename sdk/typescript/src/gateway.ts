@@ -334,7 +334,7 @@ export class GatewayClient {
 
   /** Makes one attempt, and returns no outcome if it fails. The next call then asks another gateway. */
   async releaseCoins(orders: readonly ReleaseOrder[]) {
-    const gateway = this.router.selectNextGateway(
+    const gateway = this.router.selectAmongAll(
       (orders[0] as ReleaseOrder).provenLock.lock.terms,
       this.#failedReleaseGateways,
     );

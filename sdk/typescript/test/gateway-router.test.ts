@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+import { GatewayClient, type ReleaseOrder } from "../src/gateway.js";
 import { GatewayRouter } from "../src/gateway-router.js";
 import { Network } from "../src/network.js";
-import { CallError, type Endpoint, type ErrorCode } from "../src/transport.js";
+import { CallError, type Endpoint, type ErrorCode, type Transport } from "../src/transport.js";
 import { NETWORK_FILE, waitUntil } from "./fixtures.js";
 
 /** The gateway with port p is in site p mod 3, and site 1 is 20 ms nearer than the others. The clock is virtual. */
@@ -84,4 +85,25 @@ test("a fourth gateway is used only after three have been silent for 4 s", async
   advanceClock(100);
   assert.equal(router.hasUsableGateway(), true);
   assert.ok(!silentPorts.has(router.selectNextGateway(subject, []).port));
+});
+
+test("failed releases go through every gateway of every group", async (context) => {
+  const gateway_groups = [0, 3].map((first) => ({
+    members: [0, 1, 2].map((site) => `test@127.0.0.1:${first + site}`),
+  }));
+  const askedPorts = new Set<number>();
+  const transport: Transport = {
+    call: ({ port }) => {
+      askedPorts.add(port);
+      return Promise.reject(new CallError("UNAVAILABLE", "the mock gateway is down"));
+    },
+    close: () => {},
+  };
+  const client = new GatewayClient(new Network({ ...NETWORK_FILE, gateway_groups }), transport, {});
+  context.after(() => client.router.stop());
+  const order = { provenLock: { lock: { terms: { committeeId: 0, owner: "0".repeat(64) } } } } as ReleaseOrder;
+
+  for (let count = 0; count < 6; count++) await client.releaseCoins([order]);
+
+  assert.equal(askedPorts.size, 6);
 });

@@ -26,7 +26,7 @@ import org.signonce.runtime.rpc.Endpoint;
 /** Carries out the plans of {@link RecoveryPlanner}: it has the coins released that were signed and did not settle in time. */
 final class RangeRecovery {
     private static final Duration TIMEOUT = Duration.ofSeconds(6);
-    private static final int MAX_GATEWAYS = 2;
+    private static final int MAX_GATEWAYS_PER_ROUND = 3;
     private static final int MAX_ORDERS_IN_FLIGHT = 128;
 
     private final Environment environment;
@@ -40,6 +40,9 @@ final class RangeRecovery {
     private final SigningKey key;
     private final Backoff backoff;
     private final Set<Input> orderedRanges = new HashSet<>();
+
+    /** Later rounds ask the other gateways, until every one has failed. */
+    private final List<Endpoint> failedGateways = new ArrayList<>();
 
     /** The consumed ranges of locks with hidden coins, which no refresh can confirm. */
     private final Set<Input> unconfirmedRanges = new HashSet<>();
@@ -173,7 +176,7 @@ final class RangeRecovery {
                 .toList();
         store.saveCheckpoint();
         return store.awaitDurable()
-                .thenCompose(_ -> sendOrders(orders, List.of()))
+                .thenCompose(_ -> sendOrders(orders, MAX_GATEWAYS_PER_ROUND))
                 .thenApply(_ -> {
                     ranges.forEach(orderedRanges::remove);
                     if (!ranges.isEmpty()) {
@@ -185,15 +188,17 @@ final class RangeRecovery {
                 });
     }
 
-    private CompletableFuture<Void> sendOrders(List<ReleaseOrder> orders, List<Endpoint> failedGateways) {
-        Endpoint gateway = orders.isEmpty() || failedGateways.size() == MAX_GATEWAYS
-                ? null
-                : router.selectGateway(
-                        PartitionKey.compute(
-                                state.networkId, orders.getFirst().lock().lock().committeeId(), state.owner),
-                        failedGateways);
-        if (gateway == null) {
+    private CompletableFuture<Void> sendOrders(List<ReleaseOrder> orders, int remainingGatewayCount) {
+        if (orders.isEmpty() || remainingGatewayCount == 0) {
             return CompletableFuture.completedFuture(null);
+        }
+        Endpoint gateway = router.selectAmongAll(
+                PartitionKey.compute(
+                        state.networkId, orders.getFirst().lock().lock().committeeId(), state.owner),
+                failedGateways);
+        if (gateway == null) {
+            failedGateways.clear();
+            return sendOrders(orders, remainingGatewayCount);
         }
         List<CompletableFuture<ReleaseOutcome>> outcomes = orders.stream()
                 .map(_ -> new CompletableFuture<ReleaseOutcome>())
@@ -212,9 +217,10 @@ final class RangeRecovery {
                 }
             }
             store.saveCheckpoint();
-            return sendOrders(
-                    unanswered,
-                    Stream.concat(failedGateways.stream(), Stream.of(gateway)).toList());
+            if (!unanswered.isEmpty()) {
+                failedGateways.add(gateway);
+            }
+            return sendOrders(unanswered, remainingGatewayCount - 1);
         });
     }
 

@@ -17,6 +17,7 @@ import org.signonce.client.wallet.HistoryEntry;
 import org.signonce.client.wallet.WaitingRange;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockStatus;
@@ -29,6 +30,41 @@ import org.signonce.simulator.network.NetworkScenario;
 
 /** Coins that were signed and did not settle: after a failed tap, a restore, or a conflict between two devices. */
 class WalletRecoveryTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void releasesCoinsThroughTheOnlyGatewayThatAnswers(int groupCount) {
+        Shop shop = new Shop(
+                1,
+                new NetworkScenario(
+                        new NetworkScenario.Operators(3, 4, 1, 0, NetworkScenario.Behavior.HONEST),
+                        new NetworkScenario.Settings(
+                                groupCount,
+                                2,
+                                1,
+                                Shop.LONG_LIFETIME_MILLIS,
+                                NetworkScenario.ACCEPT_MARGIN_MILLIS,
+                                false,
+                                true),
+                        List.of(),
+                        1));
+        for (var group : shop.testbed.directory.gatewayGroups()) {
+            for (var gateway : group.members()) {
+                Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+                device.signUnusedPayment(900);
+                Cancellable loss = shop.simulation
+                        .getNetwork()
+                        .dropMessages(message -> message.source().equals(device.machine.getEndpoint())
+                                && message.hasMethod(GatewayMethods.RELEASE_COINS)
+                                && !message.destination().equals(gateway));
+
+                assertThat(device.synchronizeRepeatedly(12, 1_000).unsettled())
+                        .as("unsettled with gateway=%s", gateway)
+                        .isZero();
+                loss.cancel();
+            }
+        }
+    }
+
     /** Three holders and two liars could be a certificate, so no release is safe before the reversal. */
     @Test
     void waitsForTheReversalOfATapThatThreeOfSevenOperatorsHold() {
