@@ -6,6 +6,10 @@
 
 **Fix.** If all spends that the ledger has for the ID are reversed, the gateway asks the acquirer's gateways. If a group has charged a further spend, the payment is not found yet, and a refund gets the retryable `not_settled`.
 
-**Cost.** Such a lookup makes one call to each gateway, and waits at most 300 ms. It cannot tell a group that does not answer from one without a further spend, and then returns the reversed one.
+The first version took 300 ms of silence for the absence of a further spend. Another independent tester (a model) paused the two holders, and got the final refusal again. The reversed spend is now returned only if
+a majority of each group knows of no other. Otherwise the lookup fails with the retryable `unavailable`.
 
-**Test.** `AcceptedRetryTest.lookupSelectsNoVoidedSpendWhileTheAcceptedOneIsInAnOutbox`.
+**Cost.** Such a lookup makes one call to each gateway. It fails after at most 2 s while any group of the acquirer lacks a majority; a lookup by spend ID does not. Gateways that are not upgraded cannot be asked, and count as knowing of none
+unless another member of their group knows one.
+
+**Tests.** The three lookup tests of `AcceptedRetryTest`.

@@ -241,9 +241,30 @@ class AcceptedRetryTest {
                 GatewayFixture.LONG_TIMEOUT,
                 callback));
 
-        expectFailure(
-                "a lookup takes the silence of two gateways for the absence of another spend",
-                () -> assertThat(result).isNotEqualTo(new CallResult.Success<>(payment.spend())));
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        CallResult.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    @Test
+    void lookupSelectsAVoidedSpendOnlyIfNoGroupCanHaveAcceptedAnother() {
+        Supplier<CallResult<Spend>> findPayment = () -> fixture.simulation.await(callback -> fixture.client.findPayment(
+                fixture.getGateway(0),
+                new PaymentLookup(fixture.terminal, payment.spend().paymentId()),
+                GatewayFixture.LONG_TIMEOUT,
+                callback));
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+        fixture.runBatches(2);
+        IntStream.of(1, OTHER_GROUP)
+                .forEach(index -> fixture.gatewayMachines.get(index).pause());
+        assertThat(findPayment.get().getOrThrow()).isEqualTo(payment.spend());
+
+        fixture.gatewayMachines.get(OTHER_GROUP + 1).kill();
+        assertThat(findPayment.get()).isInstanceOf(CallResult.Failure.class);
+
+        downgradeOtherGroup();
+        assertThat(findPayment.get().getOrThrow()).isEqualTo(payment.spend());
     }
 
     @ParameterizedTest

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.Codec;
@@ -36,9 +35,6 @@ public final class SpendInspector {
             Codec.of(PaymentIdClaims::readFrom),
             Codec.of(SpendInspection::readFrom));
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-
-    /** A lookup goes on without the gateways that take longer. */
-    private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(300);
 
     /** Bounds the calls that refused payments cause. */
     private static final Duration ROUND_DELAY = Duration.ofMillis(5);
@@ -92,9 +88,9 @@ public final class SpendInspector {
                 .filter(group -> group.getFirst().organization().equals(self.organization()))
                 .toList();
         List<Endpoint> gateways = groups.stream().flatMap(List::stream).toList();
-        this.paymentIdQueries = new QueryQueue(gateways, CALL_TIMEOUT, this::decidePaymentId);
-        this.certificateQueries = new QueryQueue(
-                gateways, CALL_TIMEOUT, (claims, index, answers, _) -> decideCertificate(claims, index, answers));
+        this.paymentIdQueries = new QueryQueue(gateways, this::decidePaymentId);
+        this.certificateQueries =
+                new QueryQueue(gateways, (claims, index, answers, _) -> decideCertificate(claims, index, answers));
     }
 
     public void start() {
@@ -115,23 +111,45 @@ public final class SpendInspector {
     }
 
     /**
-     * Finds out whether any group has charged the payment ID of {@code knownSpends} to a further spend. The caller bounds the number of queries.
+     * Finds out whether any group has charged the payment ID of {@code knownSpends} to a further spend. The verdict is {@code EXCLUDED} only if
+     * a majority of each group knows of none. The caller bounds the number of queries.
      */
     public void inspectFurtherSpends(List<Spend> knownSpends, Consumer<Verdict> callback) {
         PaymentIdClaims known = recentSpends.createClaims(knownSpends);
-        Set<Long> ignoredValues = new HashSet<>(Set.of(FingerprintTable.ABSENT, FingerprintTable.CONTESTED));
+        Set<Long> ignoredValues = new HashSet<>(Set.of(FingerprintTable.ABSENT));
         IntStream.range(0, known.getCount()).forEach(index -> ignoredValues.add(known.getValue(index)));
-        Rule rule = (_, index, answers, _) -> {
-            Predicate<Endpoint> hasFurtherSpend = gateway -> answers.containsKey(gateway)
-                    && !ignoredValues.contains(
-                            answers.get(gateway).assignments().getValue(index));
-            return groups.stream()
-                            .anyMatch(group ->
-                                    2 * group.stream().filter(hasFurtherSpend).count() > group.size())
-                    ? Verdict.CHARGED
-                    : Verdict.UNKNOWN;
+        Rule rule = (_, index, answers, outdatedGateways) -> {
+            Verdict verdict = Verdict.EXCLUDED;
+            for (List<Endpoint> group : groups) {
+                List<Long> values = listAssignments(group, index, answers);
+                long clearCount =
+                        values.stream().filter(ignoredValues::contains).count();
+                long furtherCount =
+                        values.size() - clearCount - Collections.frequency(values, FingerprintTable.CONTESTED);
+                if (2 * furtherCount > group.size()) {
+                    return Verdict.CHARGED;
+                }
+                // The check is off for members that are not upgraded, unless another member knows a further spend.
+                if (furtherCount == 0) {
+                    clearCount +=
+                            group.stream().filter(outdatedGateways::contains).count();
+                }
+                if (2 * clearCount < group.size()) {
+                    verdict = Verdict.UNKNOWN;
+                }
+            }
+            return verdict;
         };
-        new QueryQueue(paymentIdQueries.gateways, LOOKUP_TIMEOUT, rule).addQuery(knownSpends.getFirst(), callback);
+        new QueryQueue(paymentIdQueries.gateways, rule).addQuery(knownSpends.getFirst(), callback);
+    }
+
+    /** Returns the value that each member of {@code group} that has answered holds for the claim {@code index}. */
+    private static List<Long> listAssignments(List<Endpoint> group, int index, Map<Endpoint, SpendInspection> answers) {
+        return group.stream()
+                .map(answers::get)
+                .filter(Objects::nonNull)
+                .map(answer -> answer.assignments().getValue(index))
+                .toList();
     }
 
     private Verdict decidePaymentId(
@@ -139,11 +157,7 @@ public final class SpendInspector {
         Verdict verdict = decideInOwnGroup(claims, index, answers);
         for (List<Endpoint> group : groups) {
             if (!group.equals(members)) {
-                List<Long> values = group.stream()
-                        .map(answers::get)
-                        .filter(Objects::nonNull)
-                        .map(answer -> answer.assignments().getValue(index))
-                        .toList();
+                List<Long> values = listAssignments(group, index, answers);
                 int matchCount = Collections.frequency(values, claims.getValue(index));
                 int opposingCount =
                         values.size() - matchCount - Collections.frequency(values, FingerprintTable.CONTESTED);
@@ -166,10 +180,7 @@ public final class SpendInspector {
     }
 
     private Verdict decideInOwnGroup(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {
-        List<Long> values = members.stream()
-                .map(answers::get)
-                .filter(Objects::nonNull)
-                .map(answer -> answer.assignments().getValue(index))
+        List<Long> values = listAssignments(members, index, answers).stream()
                 .filter(value -> value != FingerprintTable.ABSENT && value != FingerprintTable.CONTESTED)
                 .toList();
         for (long value : values) {
@@ -221,14 +232,12 @@ public final class SpendInspector {
     /** Gathers the queries of one kind into rounds. */
     private final class QueryQueue {
         private final List<Endpoint> gateways;
-        private final Duration timeout;
         private final Rule rule;
         private final List<Spend> spends = new ArrayList<>();
         private final Map<Integer, Consumer<Verdict>> callbacksByIndex = new TreeMap<>();
         private int openCount;
 
-        QueryQueue(List<Endpoint> gateways, Duration timeout, Rule rule) {
-            this.timeout = timeout;
+        QueryQueue(List<Endpoint> gateways, Rule rule) {
             this.gateways = gateways;
             this.rule = rule;
         }
@@ -256,7 +265,7 @@ public final class SpendInspector {
                 if (gateway.equals(self)) {
                     inspectLocally(round.claims, onResult);
                 } else {
-                    environment.getNetwork().call(gateway, INSPECT, round.claims, timeout, onResult);
+                    environment.getNetwork().call(gateway, INSPECT, round.claims, CALL_TIMEOUT, onResult);
                 }
             }
         }

@@ -172,9 +172,14 @@ public final class SettlementService {
             inspector.inspectFurtherSpends(
                     found.stream().map(PaymentHistory::getSpend).toList(),
                     verdict -> callback.accept(
-                            verdict == SpendInspector.Verdict.CHARGED
-                                    ? selectPayment(credential, List.of())
-                                    : selected));
+                            switch (verdict) {
+                                case EXCLUDED -> selected;
+                                case CHARGED -> selectPayment(credential, List.of());
+                                case EXCLUDED_UNLESS_SETTLED, UNKNOWN ->
+                                    new CallResult.Failure<>(
+                                            ErrorCode.UNAVAILABLE,
+                                            "too few gateways have answered to rule out another spend with this payment_id");
+                            }));
         } else {
             callback.accept(selected);
         }
