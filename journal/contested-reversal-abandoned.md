@@ -16,8 +16,18 @@ those or refuse honest ones. `GatewayReversalTest.racesDuringAnOutageCannotFillT
 
 **Tests.** `PartialReleaseTest`, `GatewayReversalTest`.
 
-## Still open: one request that exceeds the outbox
+`PartialReleaseTest.contestedCoinsReturnAfterAnotherReversalHasFoundTheOutboxHalfFull` shows that limit.
 
-An independent tester (a model) set `max_outbox_bytes` to 15,000, stopped three of seven operators and sent 200 contested reversals in one request. The group then refused every other reversal. With 40,000 it did not.
-The likely cause is that an entry can be abandoned only as a whole, and the eight reversals that stay in memory retain it. No fix was tried.
-`PartialReleaseTest.burstOfContestedReversalsLeavesSpaceForAnotherOwner` shows it.
+## One request that exceeds the outbox
+
+**Found by** an independent tester (a model), who set `max_outbox_bytes` to 15,000, stopped three of seven operators and sent 200 contested reversals in one request. The group then refused every other reversal, and was not ready.
+
+**Cause.** The reversals that stayed in memory retained their entries, each of up to 32 spends. And only a request to their own gateway reclaimed space, although the copies filled the peers.
+
+**Fix.** Once a second, a gateway whose outbox is full gives up its largest entries that hold only contested reversals, until those take a quarter of it. One entry alone never fills the outbox, so it is kept until a second arrives.
+
+**Failed attempt.** Giving up only the reversals that await a round freed nothing. A probe lasts longer than the interval between two, so one of each entry was always in a round.
+
+**Cost.** In a full outbox, even the first 8 of an owner can be left to the wallet. The completion outbox can exceed `max_outbox_bytes` by one more entry.
+
+**Test.** `PartialReleaseTest`.

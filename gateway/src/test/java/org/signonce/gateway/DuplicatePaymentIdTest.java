@@ -17,6 +17,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
@@ -178,6 +179,68 @@ class DuplicatePaymentIdTest {
         fixture.runBatches(8);
 
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(3 * PRICE);
+    }
+
+    /** The damaged gateway starts last, so peers that restart copy its outbox at once. */
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 3", "false, 3"})
+    void refusalOutlastsDamageToItsDiscardAndARestart(boolean isLastRecord, int restartCount) {
+        Cancellable loss = fixture.dropMethods("gateway.share_fingerprints");
+        fixture.stopLedger();
+        assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.submitPayment(first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        SimulatedDisk disk = fixture.gatewayMachines.get(2).getDisk();
+        fixture.runBatches(3);
+        assertThat(fixture.submitPayment(2, fixture.createRequest(second)).refusal())
+                .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        loss.cancel();
+        String segment = Collections.max(disk.listFiles().stream()
+                .filter(name -> name.matches("certificates\\..*log"))
+                .toList());
+        int discardOffset = disk.getFileSize(segment) - 1;
+        if (!isLastRecord) {
+            assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
+                    .isEqualTo(PaymentOutcome.ACCEPTED);
+        }
+        fixture.runBatches(3);
+        fixture.gatewayMachines.subList(3 - restartCount, 3).forEach(SimulatedMachine::kill);
+        disk.corruptByte(segment, discardOffset);
+
+        for (int index = 3 - restartCount; index < 3; index++) {
+            fixture.startGateway(index);
+            fixture.runBatches(3);
+        }
+        fixture.startLedger();
+        fixture.runBatches(8);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo((isLastRecord ? 2 : 3) * PRICE);
+    }
+
+    @Test
+    void refusalOutlastsDamageToBothCopiesOfItsDiscardWithAScrubBetween() {
+        dropFingerprintStream();
+        fixture.stopLedger();
+        assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.submitPayment(first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.submitPayment(2, fixture.createRequest(second)).refusal())
+                .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        SimulatedDisk disk = fixture.gatewayMachines.get(2).getDisk();
+
+        for (String logName : List.of("discarded-certificates", "certificates")) {
+            String segment = Collections.max(disk.listFiles().stream()
+                    .filter(name -> name.matches(logName + "\\..*log"))
+                    .toList());
+            assertThat(fixture.gateways[2].getStatus()).containsEntry("damaged_files", List.of());
+            disk.corruptByte(segment, disk.getFileSize(segment) - 1);
+            fixture.runBatches(40);
+        }
+        fixture.restartGateway(2, false);
+        fixture.startLedger();
+        fixture.runBatches(8);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(2 * PRICE);
     }
 
     private void dropFingerprintStream() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
 import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
@@ -113,9 +115,65 @@ class PartialReleaseTest {
         boolean isReversed = fixture.reversePayment(0, new ReversalRequest(fixture.terminal, otherPayer.signPayment()))
                 .isReversed();
 
+        assertThat(isReversed).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void burstOfContestedReversalsLeavesSpaceAtThePeers(int gatewayIndex) {
+        GatewayFixture.Payer otherPayer = fixture.createPayer();
+        reverseContestedTapsDuringOutage(200, 15_000);
+
+        assertThat(fixture.gateways).allMatch(GatewayNode::isReady);
+        assertThat(fixture.reversePayment(gatewayIndex, new ReversalRequest(fixture.terminal, otherPayer.signPayment()))
+                        .isReversed())
+                .isTrue();
+    }
+
+    @Test
+    void contestedEntryThatFillsTheOutboxAloneLeavesSpaceForFurtherReversals() {
+        GatewayFixture.Payer otherPayer = fixture.createPayer();
+        reverseContestedTapsDuringOutage(32, 5_000);
+        List<SettlementOutcome> outcomes = new ArrayList<>();
+
+        for (int count = 0; count < 5; count++) {
+            fixture.reverseUntilFinal(otherPayer.signPayment(), 1, outcomes::add);
+            fixture.runBatches(2);
+        }
+
+        assertThat(outcomes).hasSize(5).allMatch(SettlementOutcome::isReversed);
+    }
+
+    @Test
+    void contestedCoinsReturnFromAnOutboxThatIsHalfFull() {
+        reverseContestedTapsDuringOutage(128, 100_000);
+
+        fixture.setBehavior(ScriptedGuarantor.Behavior.HONEST, 2, 3, 4);
+        fixture.runBatches(20);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(128 * PRICE);
+    }
+
+    @Test
+    void contestedCoinsReturnAfterAnotherReversalHasFoundTheOutboxHalfFull() {
+        GatewayFixture.Payer otherPayer = fixture.createPayer();
+        assertThat(reverseContestedTapsDuringOutage(128, 100_000)).hasSize(128).allMatch(SettlementOutcome::isReversed);
+        assertThat(fixture.gateways).allMatch(GatewayNode::isReady);
+        for (int count = 0; count < 20; count++) {
+            assertThat(fixture.reversePayment(0, new ReversalRequest(fixture.terminal, otherPayer.signPayment()))
+                            .isReversed())
+                    .isTrue();
+            fixture.simulation.runFor(Duration.ofMillis(300));
+        }
+
+        fixture.setBehavior(ScriptedGuarantor.Behavior.HONEST, 2, 3, 4);
+        fixture.runBatches(20);
+
+        long balance = fixture.getBalance(payer.key);
+        assertThat(balance).isGreaterThanOrEqualTo(8 * PRICE);
         expectFailure(
-                "one request of contested reversals can fill an outbox that is smaller than it",
-                () -> assertThat(isReversed).isTrue());
+                "a gateway whose outbox is half full leaves contested reversals beyond 8 per owner to their wallets",
+                () -> assertThat(balance).isEqualTo(128 * PRICE));
     }
 
     private void reverseContestedTapsWithLittleSpace(int tapCount) {

@@ -1,6 +1,7 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -104,6 +105,22 @@ class RefusalFinalityTest {
         fixture.runBatches(10);
 
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
+    }
+
+    @Test
+    void spendThatIsRecoveredBesideOneRestartedPeerIsNotChargedBesideAnotherOfItsPaymentId() {
+        acceptBesideAPendingSpend();
+        fixture.gatewayMachines.subList(0, 3).forEach(SimulatedMachine::kill);
+
+        fixture.simulation.getNetwork().heal();
+        IntStream.of(1, 0).forEach(fixture::startGateway);
+        fixture.runBatches(6);
+
+        long balance = fixture.getBalance(fixture.merchant);
+        assertThat(balance).isGreaterThanOrEqualTo(GatewayFixture.PRICE);
+        expectFailure(
+                "a spend that was pending at a crash is charged if no running peer remembers the other's acceptance",
+                () -> assertThat(balance).isEqualTo(GatewayFixture.PRICE));
     }
 
     private Payment acceptBesideAPendingSpend() {

@@ -138,11 +138,6 @@ public final class RecentSpends {
         return assignedValue != FingerprintTable.ABSENT && assignedValue != value;
     }
 
-    /** Like {@link #isPaymentIdTaken}, but false for a contested ID, which may belong to {@code spend}. */
-    public boolean isAssignedToAnotherSpend(Spend spend) {
-        return isPaymentIdTaken(spend) && spendsByPaymentId.get(computeClaimKey(spend)) != FingerprintTable.CONTESTED;
-    }
-
     /** Returns whether a gateway of the group is known to have put the certificate of {@code spend} into its outbox. */
     public boolean isCharged(Spend spend) {
         long value = computeSpendValue(spend);

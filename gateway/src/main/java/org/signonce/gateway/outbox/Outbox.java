@@ -40,6 +40,7 @@ public final class Outbox {
     private final Environment environment;
     private final OutboxKind kind;
     private final OutboxStore store;
+    private final DiscardLog discards;
     private final OutboxCapacity capacity;
     private final OutboxReplica replica;
     private final OutboxReplicator replicator;
@@ -92,7 +93,10 @@ public final class Outbox {
         RepairableLog log = environment.getStorage().openLogForRepair(kind.getLogName());
         this.store = new OutboxStore(
                 environment, networkId, log, indexCapacity, this::handleIndexedEntry, this::handleDamage);
-        this.capacity = new OutboxCapacity(environment, store, config.maxOutboxBytes());
+        this.discards = new DiscardLog(environment.getStorage(), networkId, "discarded-" + kind.getLogName());
+        // One completion entry may wait for operators indefinitely, so it must not fill the outbox alone.
+        int minRecordCount = kind == OutboxKind.COMPLETIONS ? 2 : 1;
+        this.capacity = new OutboxCapacity(environment, store, config.maxOutboxBytes(), minRecordCount);
         this.replicator = new OutboxReplicator(environment, kind, sitesByPeer);
         this.takeoverDelayMillis = config.takeoverDelayMillis();
         this.incarnation = environment.getRandom().nextLong();
@@ -137,7 +141,7 @@ public final class Outbox {
     /** Recovers the log, copies what it lacks from the peers, serves the peers and starts the heartbeats. */
     public void start(Processor entryProcessor) {
         processor = entryProcessor;
-        store.recoverEntries();
+        store.recoverEntries(discards::contains);
         replica.resetContactTimes();
         Network network = environment.getNetwork();
         network.register(
@@ -193,7 +197,10 @@ public final class Outbox {
                 boolean isDiscarded = store.discard(entry);
                 ownSpilledCount -= isDiscarded && isSpilled && record.incarnation() == incarnation ? 1 : 0;
                 boolean mayHaveCopy = result.mayHaveCopy() || !isDiscarded || store.getExportCount() != exportCount;
-                store.awaitDurable(() -> callback.accept(new WriteResult(false, result.conflicts(), mayHaveCopy)));
+                discards.addId(
+                        entry.id,
+                        () -> store.awaitDurable(
+                                () -> callback.accept(new WriteResult(false, result.conflicts(), mayHaveCopy))));
             }
         });
         awaitDurable(claims, onDurable);
@@ -232,6 +239,8 @@ public final class Outbox {
     public void replaceEntry(OutboxEntry entry, byte[] payload) {
         append(entry.getRoute(), entry.timeBoundMillis, payload, PaymentIdClaims.NONE, _ -> {});
         store.discard(entry);
+        // The new record must be durable before any discard of the old one.
+        store.awaitDurable(() -> discards.addId(entry.id, () -> {}));
     }
 
     /**
@@ -242,11 +251,6 @@ public final class Outbox {
         store.readPayload(entry, callback, onDamaged);
     }
 
-    /** Returns whether damage may hide that {@code entry} was discarded. If it was not, a peer has a copy. */
-    public boolean mayBeDiscarded(OutboxEntry entry) {
-        return store.mayBeDiscarded(entry);
-    }
-
     /** Marks the work of {@code entry} as finished, here and on the peers. */
     public void release(OutboxEntry entry) {
 
@@ -255,6 +259,7 @@ public final class Outbox {
 
     /** If {@code name} is this outbox's log, replaces its damaged entries, and deletes the segment once its records are finished. */
     public void repairLog(String name, long position) {
+        discards.repairLog(name, position);
         if (name.equals(kind.getLogName())) {
             store.repairEntries(position);
             store.retireSegment(position);
@@ -281,6 +286,15 @@ public final class Outbox {
 
     public boolean isHalfFull() {
         return capacity.isHalfFull();
+    }
+
+    public boolean isFull() {
+        return !capacity.hasCapacity();
+    }
+
+    /** Returns the size at which the outbox is full, or the free space of the disk if that is less. */
+    public long getLimitBytes() {
+        return capacity.getLimitBytes();
     }
 
     public int getEntryCount() {

@@ -11,13 +11,16 @@ final class OutboxCapacity {
     private final Environment environment;
     private final OutboxStore store;
     private final long maxBytes;
+    private final int minRecordCount;
     private long freeBytes = Long.MAX_VALUE;
     private boolean isRefreshing;
 
-    OutboxCapacity(Environment environment, OutboxStore store, long maxBytes) {
+    /** {@code maxBytes} applies once the store holds {@code minRecordCount} records. */
+    OutboxCapacity(Environment environment, OutboxStore store, long maxBytes, int minRecordCount) {
         this.environment = environment;
         this.store = store;
         this.maxBytes = maxBytes;
+        this.minRecordCount = minRecordCount;
     }
 
     void refreshFreeBytes() {
@@ -33,7 +36,7 @@ final class OutboxCapacity {
 
     boolean hasCapacity() {
         long retainedBytes = store.getRetainedBytes();
-        return retainedBytes < maxBytes
+        return (retainedBytes < maxBytes || store.getRecordCount() < minRecordCount)
                 && freeBytes >= Math.min(MIN_FREE_BYTES, retainedBytes)
                 && !store.isWriteQueueFull();
     }
@@ -44,6 +47,10 @@ final class OutboxCapacity {
     }
 
     boolean isHalfFull() {
-        return store.getRetainedBytes() > Math.min(maxBytes, freeBytes) / 2;
+        return store.getRetainedBytes() > getLimitBytes() / 2;
+    }
+
+    long getLimitBytes() {
+        return Math.min(maxBytes, freeBytes);
     }
 }

@@ -28,6 +28,7 @@ final class OutboxRebuilder {
     private final OutboxCapacity capacity;
     private final Method<OutboxCopyRequest, OutboxCopyPage> copyMethod;
     private final String markerName;
+    private final String damageMarkerName;
     private final Map<Endpoint, PeerState> statesByPeer = new LinkedHashMap<>();
 
     /** Where the copy from each peer has ended. A peer has no entry while a copy runs. */
@@ -37,7 +38,10 @@ final class OutboxRebuilder {
     private final Set<Endpoint> stalePeers = new LinkedHashSet<>();
 
     private long incarnation;
+
+    /** Holds until all peers are copied again. It is stored, because the log does not keep the damaged records. */
     private boolean hasDroppedRecords;
+
     private boolean isDiskNew;
     private boolean isGroupNew;
 
@@ -62,6 +66,8 @@ final class OutboxRebuilder {
         this.copyMethod = kind.createCopyMethod();
         this.markerName = getMarkerName(kind);
         this.isDiskNew = environment.getStorage().readSnapshot(markerName).isPresent();
+        this.damageMarkerName = kind.getLogName() + "-damaged";
+        this.hasDroppedRecords = environment.getStorage().listSnapshots().contains(damageMarkerName);
         peers.forEach(peer -> statesByPeer.put(peer, PeerState.COPYING));
     }
 
@@ -90,7 +96,10 @@ final class OutboxRebuilder {
 
     void recordDamage(long newIncarnation) {
         incarnation = newIncarnation;
-        hasDroppedRecords = true;
+        if (!hasDroppedRecords) {
+            hasDroppedRecords = true;
+            environment.getStorage().writeSnapshot(damageMarkerName, new byte[] {1}, () -> {});
+        }
         stalePeers.addAll(statesByPeer.keySet());
     }
 
@@ -156,9 +165,14 @@ final class OutboxRebuilder {
 
     private void finishPeer(Endpoint peer) {
         statesByPeer.put(peer, PeerState.COPIED);
-        if (isDiskNew && statesByPeer.values().stream().allMatch(state -> state == PeerState.COPIED)) {
+        boolean hasAllPeers = statesByPeer.values().stream().allMatch(state -> state == PeerState.COPIED);
+        if (isDiskNew && hasAllPeers) {
             isDiskNew = false;
             environment.getStorage().deleteSnapshot(markerName, () -> {});
+        }
+        if (hasDroppedRecords && hasAllPeers && stalePeers.isEmpty()) {
+            hasDroppedRecords = false;
+            environment.getStorage().deleteSnapshot(damageMarkerName, () -> {});
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -81,9 +82,6 @@ final class OutboxStore {
     private long indexedBytes;
     private long checkpointPosition;
 
-    /** Recovery may have missed a damaged {@link OutboxLogEntry.Discard} of any record before this position. */
-    private long uncertainEndPosition;
-
     /** The position after the newest {@link OutboxLogEntry.Addition}. */
     private long recordEndPosition;
 
@@ -109,8 +107,12 @@ final class OutboxStore {
         this.damageListener = damageListener;
     }
 
-    /** Replays the log twice, because checkpoints and discards follow the records that they name. */
-    void recoverEntries() {
+    /**
+     * Replays the log twice, because checkpoints and discards follow the records that they name.
+     *
+     * @param isDiscarded selects further records to skip, whose discards the log may have lost
+     */
+    void recoverEntries(Predicate<RecordId> isDiscarded) {
         TreeSet<Long> discardedPositions = new TreeSet<>();
         checkpointPosition = log.getStartPosition();
         log.replayIntact(log.getStartPosition(), logged -> {
@@ -133,7 +135,9 @@ final class OutboxStore {
             if (decodeEntry(logged.payload()) instanceof OutboxLogEntry.Addition(OutboxRecord record)) {
                 recordEndPosition = logged.getNextPosition();
                 // The log holds a record twice if it arrived again after its release.
-                if (discardedPositions.contains(logged.position()) || contains(record.getId())) {
+                if (discardedPositions.contains(logged.position())
+                        || isDiscarded.test(record.getId())
+                        || contains(record.getId())) {
                     skipPosition(logged.position());
                 } else {
                     addCopy(createEntry(logged.position(), record, OutboxEntry.Origin.RECOVERED));
@@ -141,7 +145,6 @@ final class OutboxStore {
             }
         });
         if (intactEndPosition[0] < log.getDurablePosition()) {
-            uncertainEndPosition = log.getDurablePosition();
             damageListener.accept(intactEndPosition[0]);
         }
         log.deleteBefore(checkpointPosition);
@@ -167,10 +170,6 @@ final class OutboxStore {
             cachedBytes += record.payload().length;
         }
         return entry;
-    }
-
-    boolean mayBeDiscarded(OutboxEntry entry) {
-        return entry.position < uncertainEndPosition;
     }
 
     boolean isIndexed(OutboxEntry entry) {

@@ -73,7 +73,7 @@ public final class CertificateSubmitter implements Outbox.Processor {
 
     @Override
     public void processEntry(OutboxEntry entry) {
-        if ((entry.isRecovered() && recentSpends.hasOverruledSpends()) || outbox.mayBeDiscarded(entry)) {
+        if (entry.isRecovered() && recentSpends.hasOverruledSpends()) {
             uncheckedEntries.addLast(entry);
             if (uncheckedEntries.size() == 1) {
                 checkFirstEntry();
@@ -104,8 +104,7 @@ public final class CertificateSubmitter implements Outbox.Processor {
     private void removeOverruledSpends(OutboxEntry entry, byte[] bundle) {
         List<Certificate> certificates = new ArrayList<>(
                 CertificateBundle.CODEC.decode(networkId, bundle).certificates());
-        if (certificates.removeIf(certificate -> recentSpends.isOverruled(certificate.spend())
-                || (outbox.mayBeDiscarded(entry) && recentSpends.isAssignedToAnotherSpend(certificate.spend())))) {
+        if (certificates.removeIf(certificate -> recentSpends.isOverruled(certificate.spend()))) {
             outbox.replaceEntry(entry, new CertificateBundle(certificates).encode());
         } else {
             submitters.get(entry.getRoute()).addEntry(entry);

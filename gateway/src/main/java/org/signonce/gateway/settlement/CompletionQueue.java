@@ -139,6 +139,16 @@ final class CompletionQueue {
         return List.copyOf(excess);
     }
 
+    /** Removes and returns the blocked reversals whose entries are abandoned. */
+    List<Reversal> pollAbandoned() {
+        List<Reversal> abandoned = new ArrayList<>();
+        for (Lane lane : lanesByObstacle.values()) {
+            lane.blocked.stream().filter(Reversal::isAbandoned).forEach(abandoned::add);
+            lane.blocked.removeIf(Reversal::isAbandoned);
+        }
+        return abandoned;
+    }
+
     private void unblockReversals(Lane lane, int count) {
         for (int index = 0; index < count; index++) {
             lane.due.addLast(lane.blocked.removeFirst());

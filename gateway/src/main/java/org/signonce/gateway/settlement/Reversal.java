@@ -36,12 +36,12 @@ import org.signonce.protocol.crypto.Signature;
  *
  * WAITING, the first state of one that is inherited from the outbox of another process, to
  *     VOTING     the {@link SpendCompleter} starts its round
- *     FINISHED   it is contested and deferred, or a finality check whose requests have timed out
+ *     FINISHED   it is contested, and deferred or abandoned, or a finality check whose requests have timed out
  *
  * VOTING to
  *     WAITING    it is stored, and the round has met an {@link Obstacle}
  *     FINISHED   its certificate is durable or on the ledger, its coins are consumed, its lock has expired, its entry is
- *                damaged, or it is a finality check
+ *                damaged or abandoned, or it is a finality check
  * </pre>
  *
  * A request is answered from WAITING on. One that awaits finality is answered once k guarantors have marked the spend and
@@ -96,6 +96,12 @@ final class Reversal {
 
         /** The reversals that have left memory unfinished, so that the entry must be loaded again. */
         int deferredCount;
+
+        /** The unfinished reversals whose last round was contested. */
+        int contestedCount;
+
+        /** Whether the entry is released although reversals are unfinished. */
+        boolean isAbandoned;
 
         StoredBatch(OutboxEntry entry) {
             this.entry = entry;
@@ -159,6 +165,14 @@ final class Reversal {
     /** Returns whether no request to this process has created it. Valid from WAITING on. */
     boolean isInherited() {
         return outcome == null;
+    }
+
+    boolean isContested() {
+        return obstacle != null && obstacle.kind() == Obstacle.Kind.CONTESTED;
+    }
+
+    boolean isAbandoned() {
+        return storedBatch != null && storedBatch.isAbandoned;
     }
 
     boolean isMarked() {

@@ -3,6 +3,7 @@ package org.signonce.gateway.settlement;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
@@ -42,6 +44,9 @@ final class SpendCompleter implements Outbox.Processor {
     /** With those of both peers and all their reversals in memory, this many entries fit in the index of the outbox. */
     private static final int MAX_DEFERRED_BATCHES = 1 << 16;
 
+    /** A gateway also holds copies of both peers' entries, so three such shares must leave space. */
+    private static final int CONTESTED_SHARE_DIVISOR = 4;
+
     private final Environment environment;
     private final NetworkId networkId;
     private final CompletionRound.Context roundContext;
@@ -54,6 +59,10 @@ final class SpendCompleter implements Outbox.Processor {
     private final ArrayDeque<OutboxEntry> inheritedEntries = new ArrayDeque<>();
 
     private final ArrayDeque<Reversal.StoredBatch> deferredBatches = new ArrayDeque<>();
+
+    /** The batches that have a contested reversal in memory. */
+    private final Set<Reversal.StoredBatch> contestedBatches = new LinkedHashSet<>();
+
     private int inheritedCount;
     private boolean isProbing;
     private long stalledUntilMillis = Long.MIN_VALUE;
@@ -201,7 +210,8 @@ final class SpendCompleter implements Outbox.Processor {
 
     private void finishReversal(Reversal reversal, boolean isCompleted) {
         Reversal.StoredBatch batch = reversal.getStoredBatch();
-        if (batch != null && --batch.unfinishedCount == 0) {
+        addContestedCount(reversal, -1);
+        if (batch != null && --batch.unfinishedCount == 0 && !batch.isAbandoned) {
             if (batch.deferredCount > 0) {
                 deferredBatches.addLast(batch);
             } else {
@@ -215,7 +225,22 @@ final class SpendCompleter implements Outbox.Processor {
         table.finishReversal(reversal, isCompleted);
     }
 
+    private void addContestedCount(Reversal reversal, int change) {
+        Reversal.StoredBatch batch = reversal.getStoredBatch();
+        if (batch != null && reversal.isContested()) {
+            batch.contestedCount += change;
+            if (batch.contestedCount > 0) {
+                contestedBatches.add(batch);
+            } else {
+                contestedBatches.remove(batch);
+            }
+        }
+    }
+
     private void reloadPeriodically() {
+        if (outbox.isFull()) {
+            abandonContestedBatches();
+        }
         reloadDeferredBatches(1);
         environment.schedule(RELOAD_INTERVAL, this::reloadPeriodically);
     }
@@ -228,10 +253,43 @@ final class SpendCompleter implements Outbox.Processor {
 
     private void abandonDeferredBatches(int keptCount) {
         while (deferredBatches.size() > keptCount) {
-            Reversal.StoredBatch batch = deferredBatches.removeFirst();
-            roundContext.getAbandonedCounter(RefusalCode.QUORUM_UNAVAILABLE).add(batch.deferredCount);
-            outbox.release(batch.entry);
+            abandonBatch(deferredBatches.removeFirst());
         }
+    }
+
+    /**
+     * Abandons the largest entries that hold only contested reversals, while the outbox is full and they exceed their share. It does not wait
+     * for a new reversal, because the copies fill the peers' outboxes too, and a gateway that is not ready may get no request.
+     */
+    private void abandonContestedBatches() {
+        List<Reversal.StoredBatch> batches = Stream.concat(deferredBatches.stream(), contestedBatches.stream())
+                .filter(batch -> !batch.isAbandoned && batch.contestedCount == batch.unfinishedCount)
+                .sorted(Comparator.comparingInt(batch -> -batch.entry.getPayloadBytes()))
+                .toList();
+        long excessBytes = batches.stream()
+                        .mapToLong(batch -> batch.entry.getPayloadBytes())
+                        .sum()
+                - outbox.getLimitBytes() / CONTESTED_SHARE_DIVISOR;
+        for (Reversal.StoredBatch batch : batches) {
+            if (excessBytes > 0 && outbox.isFull()) {
+                excessBytes -= batch.entry.getPayloadBytes();
+                abandonBatch(batch);
+            }
+        }
+        deferredBatches.removeIf(batch -> batch.isAbandoned);
+        workersByCommittee.values().stream()
+                .flatMap(worker -> worker.queuesByPartition.values().stream())
+                .flatMap(queue -> queue.pollAbandoned().stream())
+                .toList()
+                .forEach(reversal -> finishReversal(reversal, false));
+    }
+
+    private void abandonBatch(Reversal.StoredBatch batch) {
+        batch.isAbandoned = true;
+        roundContext
+                .getAbandonedCounter(RefusalCode.QUORUM_UNAVAILABLE)
+                .add(batch.deferredCount + batch.unfinishedCount);
+        outbox.release(batch.entry);
     }
 
     /** Operators that answer but cannot vote would fail a peer too, so they cause no stall. */
@@ -322,7 +380,7 @@ final class SpendCompleter implements Outbox.Processor {
                 Reversal.StoredBatch batch = reversal.getStoredBatch();
                 if (batch == null) {
                     spendsByKey.put(reversal.key, reversal.getSpend());
-                } else {
+                } else if (!batch.isAbandoned) {
                     entries.add(batch.entry);
                 }
             }
@@ -346,7 +404,13 @@ final class SpendCompleter implements Outbox.Processor {
         private void handleResult(Reversal reversal, @Nullable Obstacle obstacle) {
             Obstacle retryCause = reversal.getStoredBatch() == null ? null : obstacle;
             updateStall(reversal, retryCause);
+            if (retryCause != null && reversal.isAbandoned()) {
+                finishReversal(reversal, false);
+                return;
+            }
+            addContestedCount(reversal, -1);
             getQueue(reversal).recordResult(reversal, retryCause, environment.getMonotonicMillis());
+            addContestedCount(reversal, 1);
             if (retryCause == null) {
                 finishReversal(reversal, reversal.isMarked());
             } else {

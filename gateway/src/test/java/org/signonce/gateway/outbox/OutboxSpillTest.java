@@ -275,6 +275,27 @@ class OutboxSpillTest {
         assertDrained();
     }
 
+    @Test
+    void memberThatHasDeletedItsDamagedRecordsIsNotRebuiltAfterARestartWhileAPeerIsDown() {
+        startGroup(9);
+        appendRecords(10 * INDEX_CAPACITY, 2);
+        members.get(1).machine.kill();
+        corruptLog(members.getFirst(), 0);
+        isLedgerUp = true;
+        simulation.runFor(Duration.ofMinutes(1));
+
+        members.getFirst().restart(false);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(members.getFirst().outbox.isRebuilt()).isFalse();
+
+        members.get(1).restart(false);
+        awaitRebuilt();
+        assertDrained();
+        members.get(1).machine.kill();
+        members.getFirst().restart(false);
+        awaitRebuilt();
+    }
+
     /** Damages the payload of a first record, and the following segments from one record header to their ends. */
     private static void corruptLog(Member member, int firstSegmentIndex) {
         SimulatedDisk disk = member.machine.getDisk();
