@@ -16,3 +16,12 @@ such taps whose coins are all released, and logs a command that adds their event
 **Not covered.** Taps that were voided before the upgrade. A tap that no operator has seen, if 32 later taps of its lock are voided before its release: the search is bounded, because it delays the partition's other submissions.
 
 **Tests.** `LedgerReleaseTest.releasedTapHasOneReturnedEvent`, `WalletDelayedReturnTest`.
+
+## The event reveals a release
+
+**Found by** a reading of the code (a model). A reversal carries no signature of the owner. So a payee that knows a lock's ID can reverse a spend of any range that it has invented, and learns from a `returned` event
+that those coins were released. It learns nothing about the spends that caused the release.
+
+**What cannot hold.** A real tap that no statement names reaches the ledger as the same operation and the same statements, and must get its event. Telling them apart needs a new operation with the owner's signature, which was not built.
+
+**Test.** `LedgerReleaseTest.reversalOfASpendThatItsOwnerHasNotSignedRevealsNoRelease`, expected to fail.

@@ -1,6 +1,7 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -89,6 +90,19 @@ class LedgerReleaseTest {
                 .containsExactly(PaymentEvent.Kind.REVERSED, PaymentEvent.Kind.RETURNED);
         assertThat(found.getFirst().findCertificate()).isNotNull();
         assertReturned(100);
+    }
+
+    @Test
+    void reversalOfASpendThatItsOwnerHasNotSignedRevealsNoRelease() {
+        submitRelease(denials);
+        Spend unsigned = ledger.createSpend(lock, 10, 1, merchant).spend();
+
+        voidSpend(unsigned.sign(merchant), merchant);
+
+        List<Spend> returned = listReturnedSpends();
+        expectFailure(
+                "a payee learns from a returned event whether coins of a lock that it knows were released",
+                () -> assertThat(returned).isEmpty());
     }
 
     @Test
