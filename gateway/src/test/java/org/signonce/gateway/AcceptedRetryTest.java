@@ -19,6 +19,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.group.GroupMembership;
+import org.signonce.gateway.group.RecentSpends;
+import org.signonce.gateway.outbox.Outbox;
+import org.signonce.gateway.outbox.OutboxEntry;
+import org.signonce.gateway.outbox.OutboxKind;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payment;
@@ -34,6 +40,7 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /** The retry of an accepted payment is accepted, also by another group, when a new payment would be refused. */
@@ -170,8 +177,25 @@ class AcceptedRetryTest {
         PaymentOutcome outcome = submitAt(0, second);
 
         expectFailure(
-                "a group that is not upgraded cannot report that it accepted an unsettled spend",
+                "a group of 0.2.0 cannot report that it accepted an unsettled spend",
                 () -> assertThat(outcome.refusal()).isNull());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void retryOfASpendInTheOutboxOfAnOutdatedGroupIsPendingAndADuplicateIsRefused(int stoppedIndex) {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.dropMethods("ledger.submit_certificates", "gateway.check_payment_ids");
+        Payment second = payer.signAgain(payment);
+        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
+        serveOnlyOutboxesInOtherGroup();
+        fixture.gatewayMachines.get(OTHER_GROUP + stoppedIndex).pause();
+
+        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(submitAt(0, payer.signAgain(payment)).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+
+        fixture.dropMethods("gateway.scan_certificates");
+        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.PENDING);
     }
 
     @Test
@@ -290,6 +314,32 @@ class AcceptedRetryTest {
         loss.cancel();
         fixture.runBatches(15);
         assertThat(findPayment.get().getOrThrow()).isEqualTo(second.spend());
+    }
+
+    /** Like a gateway of 0.3.0, each process serves scans of its stored outbox, and cannot be asked about a spend. */
+    private void serveOnlyOutboxesInOtherGroup() {
+        for (var machine : fixture.gatewayMachines.subList(OTHER_GROUP, OTHER_GROUP + 3)) {
+            machine.kill();
+            Environment environment = machine.boot();
+            var membership = new GroupMembership(List.of(machine.getEndpoint()), 0);
+            new Outbox(
+                            environment,
+                            fixture.keys.networkId,
+                            GatewayConfig.DEFAULTS,
+                            OutboxKind.CERTIFICATES,
+                            membership.numberPeerSites(List.of()),
+                            new RecentSpends(environment, fixture.keys.networkId, membership, 1))
+                    .start(new Outbox.Processor() {
+                        @Override
+                        public void processEntry(OutboxEntry entry) {}
+
+                        @Override
+                        public boolean isStalled() {
+                            return true;
+                        }
+                    });
+        }
+        fixture.runBatches(2);
     }
 
     private void downgradeOtherGroup() {

@@ -14,6 +14,7 @@ import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.group.SpendInspector;
+import org.signonce.gateway.outbox.OutboxSearch;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
@@ -64,6 +65,7 @@ public final class RetryResolver {
     private final Environment environment;
     private final Receiver receiver;
     private final SpendInspector inspector;
+    private final OutboxSearch outboxSearch;
     private final LedgerClient ledger;
     private final RecentSpends recentSpends;
     private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
@@ -74,10 +76,12 @@ public final class RetryResolver {
             LedgerClient ledger,
             RecentSpends recentSpends,
             SpendInspector inspector,
+            OutboxSearch outboxSearch,
             Receiver receiver) {
         this.environment = environment;
         this.receiver = receiver;
         this.inspector = inspector;
+        this.outboxSearch = outboxSearch;
         this.ledger = ledger;
         this.recentSpends = recentSpends;
     }
@@ -149,10 +153,12 @@ public final class RetryResolver {
 
         void start() {
             if (refusal == RefusalCode.WRONG_PAYMENT_ID) {
-                resolvePaymentId(() -> queue.queueLookup(this), () -> {
-                    isExcludedUnlessSettled = true;
-                    queue.queueLookup(this);
-                });
+                resolvePaymentId(
+                        () -> queue.queueLookup(this),
+                        () -> outboxSearch.excludeSpend(getSpend().id(), isExcluded -> {
+                            isExcludedUnlessSettled = isExcluded;
+                            queue.queueLookup(this);
+                        }));
             } else {
                 queue.queueLookup(this);
             }
