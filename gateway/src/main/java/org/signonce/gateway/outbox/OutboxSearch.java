@@ -22,7 +22,6 @@ import org.signonce.runtime.rpc.Endpoint;
  * until the ledger has it, so reading all members but one finds it. One round runs at a time, for all queries that preceded it.
  */
 public final class OutboxSearch {
-    private static final Method<OutboxCopyRequest, OutboxCopyPage> SCAN = OutboxKind.CERTIFICATES.createCopyMethod();
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration ROUND_DELAY = Duration.ofMillis(20);
     private static final int MAX_WAITING_QUERIES = 1024;
@@ -35,6 +34,7 @@ public final class OutboxSearch {
     private final Environment environment;
     private final NetworkId networkId;
     private final List<List<Endpoint>> groups;
+    private final Method<OutboxCopyRequest, OutboxCopyPage> scanMethod = OutboxKind.CERTIFICATES.createCopyMethod();
     private final List<Query> waitingQueries = new ArrayList<>();
     private boolean isBusy;
 
@@ -86,7 +86,7 @@ public final class OutboxSearch {
 
         private void requestPage(Endpoint gateway, long incarnation, long position, int pageCount) {
             var request = new OutboxCopyRequest(incarnation, position, new RecordIdSet(0));
-            environment.getNetwork().call(gateway, SCAN, request, CALL_TIMEOUT, result -> {
+            environment.getNetwork().call(gateway, scanMethod, request, CALL_TIMEOUT, result -> {
                 switch (result) {
                     case CallResult.Success<OutboxCopyPage>(OutboxCopyPage page) ->
                         environment.offload(() -> listSpendIds(page), spendIds -> {
