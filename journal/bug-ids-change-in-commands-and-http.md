@@ -14,3 +14,8 @@ the gateway first looks for the payout's note or the payment's refund, and the c
 **Cost.** An ID that was stored with U+FFFD can be repeated only over HTTP. One from another locale must be passed as the same text in UTF-8. JSON bodies in UTF-16 are refused.
 
 **Tests.** `IdConverterTest`, `BackOfficeTest`.
+
+## A refund of 0.2.0
+
+Another independent tester (a model) repeated a refund of 0.2.0 whose ID ended with a space, and got a final `invalid_parameter`. The ledger's events omit a hashed nonce from before rules version 3, so the gateway found no stored refund.
+Such a refund of the same payment and amount now counts as a possible match, and the ledger decides by its nonce (`MerchantIdsTest`). The cost is that a new ID with such a character is not refused in exactly that case.

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -183,7 +182,7 @@ final class SettlementHandlers {
         return resolvePayment(
                 request,
                 ApiError.ofRefusal(RefusalCode.NOT_SETTLED),
-                (exchange, spend, _) -> resolveNonce(exchange, request, spend, refundId, nonce -> {
+                (exchange, spend, _) -> resolveNonce(exchange, request, spend, refundId, amount, nonce -> {
                     var refund = new RefundRequest(request.credential(), spend, nonce, amount);
                     notes.storeNote(
                             exchange,
@@ -195,7 +194,7 @@ final class SettlementHandlers {
 
     /** A number is sent as such only to a partition that also finds an earlier refund under the hash of its text. */
     private void resolveNonce(
-            Exchange exchange, ApiRequest request, Spend spend, String refundId, LongConsumer callback) {
+            Exchange exchange, ApiRequest request, Spend spend, String refundId, long amount, LongConsumer callback) {
         long hash = RefundIds.hashText(networkId, refundId);
         ApiError idError = MerchantIds.findError("refund_id", refundId);
         if (idError != null) {
@@ -204,7 +203,7 @@ final class SettlementHandlers {
             notes.ledger().getMerchantQueries().findPayments(query, AccountHandlers.forwardFailure(exchange, found -> {
                 if (found.stream()
                         .flatMap(payment -> payment.events().stream())
-                        .anyMatch(event -> Objects.equals(event.refundNonce(), hash))) {
+                        .anyMatch(event -> MerchantIds.mayBeRefund(event, hash, amount))) {
                     callback.accept(hash);
                 } else {
                     exchange.sendError(idError);
