@@ -31,6 +31,8 @@ assignments and the claims of its own open checks, so two concurrent spends cann
 
 Returning the second settled spend afterwards would cover every case, and was rejected. Both taps may have returned `ACCEPTED`, and then both must stay paid.
 
+A reversed spend at first contradicted nothing. An independent tester (a model) then had another group accept a spend that the first had refused as final. A reversal now frees the ID in no group (`AcceptedRetryTest`).
+
 **Cost.** Method 445. With several groups, each batch makes one call to each gateway of the others, and waits for the slowest, for at most 100 ms by default. One group pays nothing.
 
 ## What cannot hold

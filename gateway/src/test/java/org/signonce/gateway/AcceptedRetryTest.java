@@ -112,12 +112,32 @@ class AcceptedRetryTest {
         assertThat(submitAt(0, second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusedSecondSpendIsNotAcceptedByAnotherGroupAfterAReversalOfTheFirst(boolean isReversedBeforeRefusal) {
+        Payment second = payer.signAgain(payment);
+        ReversalRequest reversal = new ReversalRequest(fixture.terminal, payment);
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        if (isReversedBeforeRefusal) {
+            fixture.reversePayment(0, reversal);
+        }
+        assertThat(submitAt(0, second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        assertThat(fixture.reversePayment(0, reversal).isReversed()).isTrue();
+        fixture.runBatches(1);
+
+        assertThat(submitAt(OTHER_GROUP, second).isAccepted()).isFalse();
+        fixture.runBatches(2);
+        assertThat(fixture.getSpendStatus(second).certificate()).isNull();
+    }
+
     @Test
     void retryIsAcceptedByAGroupThatHasAssignedItsPaymentIdToAReversedSpend() {
         assertThat(submitAt(OTHER_GROUP, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.reversePayment(OTHER_GROUP, new ReversalRequest(fixture.terminal, payment));
         Payment second = payer.signAgain(payment);
+        var loss = fixture.dropMethods("gateway.check_payment_ids");
         assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.ACCEPTED);
+        loss.cancel();
         fixture.runBatches(2);
 
         assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
@@ -138,6 +158,7 @@ class AcceptedRetryTest {
     void retryOfASpendThatAnOutdatedGroupAcceptedIsNotRefusedForAReversedSpend() {
         assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+        fixture.dropMethods("gateway.check_payment_ids");
         Payment second = payer.signAgain(payment);
         assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.runBatches(2);

@@ -87,9 +87,7 @@ public final class PaymentIdChecker {
             long key = claims.getKey(index);
             long value = claims.getValue(index);
             long assignedValue = recentSpends.getAssignment(key, value);
-            if ((assignedValue != FingerprintTable.ABSENT
-                            && assignedValue != value
-                            && !recentSpends.isAssignmentReversed(assignedValue))
+            if ((assignedValue != FingerprintTable.ABSENT && assignedValue != value)
                     || openValuesByKey.getOrDefault(key, List.of()).stream().anyMatch(open -> open != value)) {
                 contradicted.add(key).add(value);
             }
