@@ -19,9 +19,14 @@ import org.signonce.runtime.storage.MissingDataException;
  * Ratis's storage directory, and the fsync calls that Ratis omits. Ratis 3.3.1 syncs the content of its log and of its
  * term and vote file, but no directory after a creation or rename, and no snapshot that it received from a leader.
  */
-record RaftDirectory(Path root, UUID groupId) {
+record RaftDirectory(Path root, UUID groupId, ReplacedFiles replacedFiles) {
+    RaftDirectory(Path root, UUID groupId) {
+        this(root, groupId, new ReplacedFiles(root.resolve(groupId.toString())));
+    }
+
     /** Makes the names of the log segments and of the term and vote file durable. */
     void syncLogDirectory() throws IOException {
+        replacedFiles.linkCurrentVersions();
         AtomicFiles.syncPath(getLogDirectory());
     }
 
@@ -95,6 +100,7 @@ record RaftDirectory(Path root, UUID groupId) {
 
     /** Makes every file and directory durable, including the entry of the root itself. */
     void syncAll() throws IOException {
+        replacedFiles.linkCurrentVersions();
         syncTree(root);
         AtomicFiles.syncPath(root.resolve(".."));
     }

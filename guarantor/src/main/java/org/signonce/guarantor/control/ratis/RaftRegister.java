@@ -298,6 +298,7 @@ final class RaftRegister {
         }
         closeServer();
         directory.requireLogIfFormatted();
+        directory.replacedFiles().undoFailedWrites();
         var acknowledged = new AcknowledgedIndex(directory, environment::halt);
         var transport = new RaftTransport(
                 environment,

@@ -74,7 +74,13 @@ final class RegisterStateMachine extends BaseStateMachine {
     private record StoredSnapshot(Path file, byte[] bytes) {
         void writeFile() throws IOException {
             try (var output = new AtomicFileOutputStream(file.toFile())) {
-                output.write(bytes);
+                try {
+                    output.write(bytes);
+                } catch (IOException e) {
+                    // Closing the stream would rename the incomplete file.
+                    output.abort();
+                    throw e;
+                }
             }
         }
     }

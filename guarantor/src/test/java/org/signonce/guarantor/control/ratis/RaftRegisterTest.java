@@ -305,6 +305,54 @@ class RaftRegisterTest {
         waitUntil(() -> appliedVersion.get() == 7);
     }
 
+    /** On a full disk, Ratis renames an empty temporary file to each of these names. */
+    @ParameterizedTest
+    @ValueSource(strings = {"current/raft-meta", "current/raft-meta.conf", "sm/snapshot.2_9"})
+    void startsWithItsTermAndVotersAfterAFailedWrite(String fileName) throws Exception {
+        snapshotIntervalEntries = 100;
+        startFollower();
+        LogEntryProto configuration = createConfigurationEntry(0, List.of(), voters);
+        appendUntilAnswered(createAppend(1, null, -1, configuration));
+        appendUntilAnswered(createAppend(2, configuration, 1, createEntry(2, 1, encodeValue(1))));
+        waitUntil(() -> appliedVersion.get() == 1);
+        stopFollower();
+        Path file = dataDirectory.resolve("shard-map/" + GROUP_ID).resolve(fileName);
+        Files.deleteIfExists(file);
+        Files.createFile(file);
+
+        startFollower();
+
+        waitUntil(() -> environment.isStopped() || !register.listVoters().isEmpty());
+        assertThat(register.listVoters()).hasSize(4);
+        assertThat(appendUntilAnswered(createAppend(1, null, -1))).isEqualTo(AppendResult.NOT_LEADER);
+    }
+
+    @Test
+    void startsAfterAFailedWriteOfASnapshotsDigest() throws Exception {
+        startFollower();
+        appendUntilPurged();
+        stopFollower();
+        Path snapshot = dataDirectory.resolve("shard-map/" + GROUP_ID + "/sm/snapshot.9_9");
+        Files.writeString(snapshot, "never read");
+        Files.createFile(snapshot.resolveSibling("snapshot.9_9.md5"));
+
+        startFollower();
+
+        waitUntil(() -> environment.isStopped() || !register.listVoters().isEmpty());
+        assertThat(register.listVoters()).hasSize(4);
+    }
+
+    @Test
+    void refusesToStartWithATruncatedTermFile() throws Exception {
+        commitFirstEntry();
+        stopFollower();
+        Files.write(getFirstSegment().resolveSibling("raft-meta"), new byte[0]);
+
+        startFollower();
+
+        assertHalted("raft-meta");
+    }
+
     /** The other segment is damaged, so its repair shows that a scrub has run. */
     @ParameterizedTest
     @CsvSource({"log_0-0, log_inprogress_1", "log_inprogress_1, log_0-0"})
