@@ -11,11 +11,13 @@ such taps whose coins are all released, and logs a command that adds their event
 
 **Rejected.** A batch entry would stop the auditors of earlier releases at an unknown tag. A list in memory would miss a release that follows a restart.
 
-**Cost.** About 300 B of history and two keys for each voided tap (calculated), and a new log command. A release makes up to 32 more lookups.
+**Cost.** About 300 B of history and two keys for each voided tap (calculated), and a new log command. A release reads its lock's 32 newest voided taps. If those do not cover its coins, the locks of its submission share 8,192 more.
 
-**Not covered.** Taps that were voided before the upgrade. A tap that no operator has seen, if 32 later taps of its lock are voided before its release: the search is bounded, because it delays the partition's other submissions.
+**Not covered.** Taps that were voided before the upgrade. A tap that no operator has seen, if 256 to 8,192 later taps of its lock are voided before its release, or if 32 later ones cover its coins: the search is bounded, because it delays the partition's other submissions.
 
-**Tests.** `LedgerReleaseTest.releasedTapHasOneReturnedEvent`, `WalletDelayedReturnTest`.
+**The first bound was too low.** The search ended after 32 taps. An independent tester (a model) reversed 60 taps of one lock after a ledger outage, and got 32 events.
+
+**Tests.** `LedgerReleaseTest.releasedTapHasOneReturnedEvent` and `eachOfManyUnnamedTapsHasAReturnedEvent`, `WalletDelayedReturnTest`. `tapBehindManyLaterTapsOfItsCoinsHasAReturnedEvent` is expected to fail.
 
 ## The event reveals a release
 

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CoinRelease;
@@ -92,6 +93,26 @@ class LedgerReleaseTest {
         assertReturned(100);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachOfManyUnnamedTapsHasAReturnedEvent(boolean isReleasedTogether) {
+        List<SignedSpend> taps = IntStream.range(0, 100)
+                .mapToObj(offset -> ledger.createSpend(lock, offset, 1, merchant))
+                .toList();
+        taps.forEach(tap -> voidSpend(tap, merchant));
+        ledger.restartAll();
+
+        if (isReleasedTogether) {
+            submitRelease(denials);
+        } else {
+            IntStream.range(0, 100).forEach(offset -> submitRelease(signDenials(offset)));
+        }
+
+        assertThat(listReturnedSpends())
+                .containsExactlyInAnyOrderElementsOf(
+                        taps.stream().map(SignedSpend::spend).toList());
+    }
+
     @Test
     void reversalOfASpendThatItsOwnerHasNotSignedRevealsNoRelease() {
         submitRelease(denials);
@@ -103,6 +124,20 @@ class LedgerReleaseTest {
         expectFailure(
                 "a payee learns from a returned event whether coins of a lock that it knows were released",
                 () -> assertThat(returned).isEmpty());
+    }
+
+    @Test
+    void tapBehindManyLaterTapsOfItsCoinsHasAReturnedEvent() {
+        voidSpend(first, merchant);
+        IntStream.range(0, 32).forEach(_ -> voidSpend(ledger.createSpend(lock, 0, 100, merchant), merchant));
+
+        submitRelease(denials);
+
+        List<Spend> returned = listReturnedSpends();
+        assertThat(returned).hasSizeGreaterThanOrEqualTo(32);
+        expectFailure(
+                "the search for taps that no statement names is bounded",
+                () -> assertThat(returned).contains(first.spend()));
     }
 
     @Test
@@ -312,6 +347,14 @@ class LedgerReleaseTest {
                 ledger.keys.networkId, lock.range(0, 100), List.of(entries), ledger.keys.operatorKeys.get(memberIndex));
     }
 
+    private List<Statement> signDenials(long offset) {
+        var entry = new Statement.Entry(offset, offset + 1, Statement.RELEASED);
+        return ledger.keys.operatorKeys.stream()
+                .limit(ledger.keys.committee.threshold())
+                .map(key -> Statement.sign(ledger.keys.networkId, lock.range(offset, 1), List.of(entry), key))
+                .toList();
+    }
+
     private Outcome submitRelease(List<Statement> statements) {
         return submitReleases(new CoinRelease(0, lock.owner(), statements)).getFirst();
     }
@@ -332,7 +375,7 @@ class LedgerReleaseTest {
 
     private List<Spend> listReturnedSpends() {
         var query = new PaymentFeedQuery(
-                merchant.getPublicKey(), PaymentEvent.Kind.RETURNED, PaymentEvent.Position.createStartOfBatch(0), 10);
+                merchant.getPublicKey(), PaymentEvent.Kind.RETURNED, PaymentEvent.Position.createStartOfBatch(0), 1000);
         return callPartition(LedgerMethods.READ_PAYMENT_FEED, query).events().stream()
                 .map(PaymentEvent::spend)
                 .toList();

@@ -13,12 +13,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DiskSpace;
 import org.signonce.ledger.state.Command;
 import org.signonce.ledger.store.ReadSet;
 import org.signonce.protocol.Committee;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
@@ -51,6 +51,8 @@ public final class SubmissionService {
 
     /** A group closes early at this size, about 2,000 certificates, which bounds the time that one worker needs. */
     private static final int GROUP_BYTES = 400_000;
+
+    private static final int MAX_TAPS_PER_COMMAND = 256;
 
     /**
      * @param isFromAcquirer whether the caller authenticated as an organization that runs gateways
@@ -409,11 +411,9 @@ public final class SubmissionService {
                 decisions -> partition.compute(
                         readSet,
                         () -> {
-                            List<Spend> taps =
-                                    partition.getState().getReleasedTaps().listUnrecorded(command);
-                            if (!taps.isEmpty()) {
-                                partition.execute(new Command.RecordReturns(taps));
-                            }
+                            partition.getState().getReleasedTaps().listUnrecorded(command).stream()
+                                    .gather(Gatherers.windowFixed(MAX_TAPS_PER_COMMAND))
+                                    .forEach(taps -> partition.execute(new Command.RecordReturns(taps)));
                             return decisions;
                         },
                         callback));

@@ -1,13 +1,17 @@
 package org.signonce.ledger.state;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PaymentEvent;
@@ -22,8 +26,11 @@ import org.signonce.protocol.crypto.Hash;
  * it has no certificate. All of this is in the history only, and affects no batch.
  */
 public final class ReleasedTaps {
-    /** A tap that no statement names is looked for among this many of its lock's newest voided taps. */
-    private static final int MAX_UNNAMED_TAPS = 32;
+    /** A tap that no statement names is first looked for among this many of its lock's newest voided taps. */
+    private static final int NEWEST_TAP_COUNT = 32;
+
+    /** Bounds the older taps that one submission reads, because that delays the partition's other submissions. */
+    private static final int MAX_SEARCHED_TAPS = 8192;
 
     private static final int MAX_RELEASES_PER_INPUT = 256;
 
@@ -58,7 +65,13 @@ public final class ReleasedTaps {
                 }
             }
         } else if (command instanceof Command.ReleaseCoins(List<CoinRelease> releases)) {
-            DataNotLoaded.forEach(releases, release -> addCandidates(release, spendIds));
+            releases.forEach(release -> spendIds.addAll(Releases.listNamedIds(release)));
+            Map<Hash, List<Input>> rangesByLock = releases.stream()
+                    .map(CoinRelease::getRange)
+                    .collect(Collectors.groupingBy(Input::lockId, LinkedHashMap::new, Collectors.toList()));
+            DataNotLoaded.forEach(
+                    rangesByLock.values(),
+                    ranges -> addCandidates(ranges, MAX_SEARCHED_TAPS / rangesByLock.size(), spendIds));
         }
         List<Spend> taps = new ArrayList<>();
         DataNotLoaded.forEach(spendIds, spendId -> {
@@ -90,15 +103,28 @@ public final class ReleasedTaps {
         batch.addReturnedTaps(taps);
     }
 
-    private void addCandidates(CoinRelease release, Set<Hash> spendIds) {
-        spendIds.addAll(Releases.listNamedIds(release));
-        Input range = release.getRange();
-        for (VoidedInput voided : index.listValues(
-                HistoryIndex.Kind.VOIDED_INPUT, range.lockId(), MAX_UNNAMED_TAPS, VoidedInput::readFrom)) {
-            if (voided.input().overlaps(range)) {
-                spendIds.add(voided.spendId());
-            }
+    /** Adds the voided taps that overlap {@code ranges}, which are in one lock. It reads at most {@code maxCount} of the lock's. */
+    private void addCandidates(List<Input> ranges, int maxCount, Set<Hash> spendIds) {
+        List<VoidedInput> inputs = listVoidedInputs(ranges.getFirst().lockId(), NEWEST_TAP_COUNT);
+        if (inputs.size() == NEWEST_TAP_COUNT && !coverRanges(inputs, ranges)) {
+            inputs = listVoidedInputs(ranges.getFirst().lockId(), maxCount);
         }
+        inputs.stream()
+                .filter(voided -> ranges.stream().anyMatch(voided.input()::overlaps))
+                .forEach(voided -> spendIds.add(voided.spendId()));
+    }
+
+    private List<VoidedInput> listVoidedInputs(Hash lockId, int maxCount) {
+        return index.listValues(HistoryIndex.Kind.VOIDED_INPUT, lockId, maxCount, VoidedInput::readFrom);
+    }
+
+    private static boolean coverRanges(List<VoidedInput> inputs, List<Input> ranges) {
+        IntervalSet coins = IntervalSet.EMPTY;
+        for (VoidedInput voided : inputs) {
+            coins = coins.add(voided.input().offset(), voided.input().end());
+        }
+        IntervalSet voidedCoins = coins;
+        return ranges.stream().allMatch(range -> voidedCoins.contains(range.offset(), range.end()));
     }
 
     private boolean isRecorded(Hash spendId) {
