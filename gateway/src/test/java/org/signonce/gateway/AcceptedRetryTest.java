@@ -19,6 +19,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
+import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.group.GroupMembership;
+import org.signonce.gateway.group.RecentSpends;
+import org.signonce.gateway.outbox.Outbox;
+import org.signonce.gateway.outbox.OutboxEntry;
+import org.signonce.gateway.outbox.OutboxKind;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payment;
@@ -34,6 +40,7 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /** The retry of an accepted payment is accepted, also by another group, when a new payment would be refused. */
@@ -105,12 +112,32 @@ class AcceptedRetryTest {
         assertThat(submitAt(0, second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusedSecondSpendIsNotAcceptedByAnotherGroupAfterAReversalOfTheFirst(boolean isReversedBeforeRefusal) {
+        Payment second = payer.signAgain(payment);
+        ReversalRequest reversal = new ReversalRequest(fixture.terminal, payment);
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        if (isReversedBeforeRefusal) {
+            fixture.reversePayment(0, reversal);
+        }
+        assertThat(submitAt(0, second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        assertThat(fixture.reversePayment(0, reversal).isReversed()).isTrue();
+        fixture.runBatches(1);
+
+        assertThat(submitAt(OTHER_GROUP, second).isAccepted()).isFalse();
+        fixture.runBatches(2);
+        assertThat(fixture.getSpendStatus(second).certificate()).isNull();
+    }
+
     @Test
     void retryIsAcceptedByAGroupThatHasAssignedItsPaymentIdToAReversedSpend() {
         assertThat(submitAt(OTHER_GROUP, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.reversePayment(OTHER_GROUP, new ReversalRequest(fixture.terminal, payment));
         Payment second = payer.signAgain(payment);
+        var loss = fixture.dropMethods("gateway.check_payment_ids");
         assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.ACCEPTED);
+        loss.cancel();
         fixture.runBatches(2);
 
         assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
@@ -131,6 +158,7 @@ class AcceptedRetryTest {
     void retryOfASpendThatAnOutdatedGroupAcceptedIsNotRefusedForAReversedSpend() {
         assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+        fixture.dropMethods("gateway.check_payment_ids");
         Payment second = payer.signAgain(payment);
         assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.runBatches(2);
@@ -170,8 +198,25 @@ class AcceptedRetryTest {
         PaymentOutcome outcome = submitAt(0, second);
 
         expectFailure(
-                "a group that is not upgraded cannot report that it accepted an unsettled spend",
+                "a group of 0.2.0 cannot report that it accepted an unsettled spend",
                 () -> assertThat(outcome.refusal()).isNull());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void retryOfASpendInTheOutboxOfAnOutdatedGroupIsPendingAndADuplicateIsRefused(int stoppedIndex) {
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.dropMethods("ledger.submit_certificates", "gateway.check_payment_ids");
+        Payment second = payer.signAgain(payment);
+        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
+        serveOnlyOutboxesInOtherGroup();
+        fixture.gatewayMachines.get(OTHER_GROUP + stoppedIndex).pause();
+
+        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(submitAt(0, payer.signAgain(payment)).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+
+        fixture.dropMethods("gateway.scan_certificates");
+        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.PENDING);
     }
 
     @Test
@@ -241,9 +286,30 @@ class AcceptedRetryTest {
                 GatewayFixture.LONG_TIMEOUT,
                 callback));
 
-        expectFailure(
-                "a lookup takes the silence of two gateways for the absence of another spend",
-                () -> assertThat(result).isNotEqualTo(new CallResult.Success<>(payment.spend())));
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        CallResult.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    @Test
+    void lookupSelectsAVoidedSpendOnlyIfNoGroupCanHaveAcceptedAnother() {
+        Supplier<CallResult<Spend>> findPayment = () -> fixture.simulation.await(callback -> fixture.client.findPayment(
+                fixture.getGateway(0),
+                new PaymentLookup(fixture.terminal, payment.spend().paymentId()),
+                GatewayFixture.LONG_TIMEOUT,
+                callback));
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+        fixture.runBatches(2);
+        IntStream.of(1, OTHER_GROUP)
+                .forEach(index -> fixture.gatewayMachines.get(index).pause());
+        assertThat(findPayment.get().getOrThrow()).isEqualTo(payment.spend());
+
+        fixture.gatewayMachines.get(OTHER_GROUP + 1).kill();
+        assertThat(findPayment.get()).isInstanceOf(CallResult.Failure.class);
+
+        downgradeOtherGroup();
+        assertThat(findPayment.get().getOrThrow()).isEqualTo(payment.spend());
     }
 
     @ParameterizedTest
@@ -269,6 +335,32 @@ class AcceptedRetryTest {
         loss.cancel();
         fixture.runBatches(15);
         assertThat(findPayment.get().getOrThrow()).isEqualTo(second.spend());
+    }
+
+    /** Like a gateway of 0.3.0, each process serves scans of its stored outbox, and cannot be asked about a spend. */
+    private void serveOnlyOutboxesInOtherGroup() {
+        for (var machine : fixture.gatewayMachines.subList(OTHER_GROUP, OTHER_GROUP + 3)) {
+            machine.kill();
+            Environment environment = machine.boot();
+            var membership = new GroupMembership(List.of(machine.getEndpoint()), 0);
+            new Outbox(
+                            environment,
+                            fixture.keys.networkId,
+                            GatewayConfig.DEFAULTS,
+                            OutboxKind.CERTIFICATES,
+                            membership.numberPeerSites(List.of()),
+                            new RecentSpends(environment, fixture.keys.networkId, membership, 1))
+                    .start(new Outbox.Processor() {
+                        @Override
+                        public void processEntry(OutboxEntry entry) {}
+
+                        @Override
+                        public boolean isStalled() {
+                            return true;
+                        }
+                    });
+        }
+        fixture.runBatches(2);
     }
 
     private void downgradeOtherGroup() {
