@@ -169,10 +169,12 @@ final class ReceiptMonitor {
             DecidedSpend earlier = decidedSpends.putIfAbsent(spend.id(), decided);
             if (earlier == null) {
                 checkFirstDecision(decided);
-                certificates
-                        .get(index)
-                        .votes()
-                        .forEach(vote -> votes.evidenceDeadlines.addShownVote(vote.operator(), spend));
+                if (!testbed.canLedgerFail()) {
+                    certificates
+                            .get(index)
+                            .votes()
+                            .forEach(vote -> votes.evidenceDeadlines.addShownVote(vote.operator(), spend));
+                }
             } else {
                 testbed.require(
                         earlier.decision().equals(decision),

@@ -46,7 +46,7 @@ final class ReturnMonitor {
                 && testbed.stoppedHostName == null
                 && testbed.scenario.operators().behavior() != NetworkScenario.Behavior.ERRATIC) {
             scheduleCheck(payment, TWO_BATCHES);
-        } else if (isRecovered || testbed.scenario.faults().isEmpty() || !testbed.faultTargetNames.isEmpty()) {
+        } else if (isRecovered || !testbed.canLedgerFail()) {
             scheduleCheck(payment, FaultHistory.RECOVERY_TIME);
         } else {
             waitingPayments.add(payment);

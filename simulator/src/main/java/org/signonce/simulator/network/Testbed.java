@@ -54,7 +54,7 @@ public final class Testbed {
     @Nullable
     String stoppedHostName;
 
-    /** If not empty, random faults hit only these nodes. The network must be able to meet its deadlines without them. */
+    /** If not empty, random faults hit only these nodes. Two gateways, a watchtower and the equivocators must remain. */
     Set<String> faultTargetNames = Set.of();
 
     /** Wraps the environment of each process on a {@link Host}, so that a test can inject a defect. */
@@ -184,5 +184,12 @@ public final class Testbed {
         if (!condition) {
             throw simulation.createFailure(violation.get(), null);
         }
+    }
+
+    /** Returns whether random faults can make the ledger unavailable, which suspends the deadlines that depend on it. */
+    boolean canLedgerFail() {
+        return !scenario.faults().isEmpty()
+                && (faultTargetNames.isEmpty()
+                        || faultTargetNames.stream().anyMatch(name -> name.startsWith("ledger")));
     }
 }

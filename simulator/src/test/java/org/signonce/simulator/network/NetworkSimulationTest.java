@@ -8,8 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,7 +123,18 @@ class NetworkSimulationTest {
                 .hasMessageContaining("P2: no evidence 5 s after");
     }
 
+    @Test
+    void shouldPublishEvidenceInTimeWhileFaultsHitTheLedgerAndEveryHonestOperator() {
+        assertThat(runWithOverlappingFaults(1, "gateway-1|watchtower-0|ledger-.*|guarantor-[1-9].*", _ -> false))
+                .containsKey("evidence_deadlines");
+    }
+
     private static Map<String, Long> runWithOverlappingFaults(long seed, Predicate<Message> isDropped) {
+        return runWithOverlappingFaults(seed, "gateway-1|watchtower-0|guarantor-3-[01]", isDropped);
+    }
+
+    private static Map<String, Long> runWithOverlappingFaults(
+            long seed, String targetPattern, Predicate<Message> isDropped) {
         var scenario = new NetworkScenario(
                 COLLUDING.operators(),
                 COLLUDING.settings(),
@@ -137,7 +148,10 @@ class NetworkSimulationTest {
                         FaultKind.CLOCK_STEP),
                 /* faultGapMillis= */ 300);
         return NetworkSimulation.runScenario(seed, _ -> scenario, testbed -> {
-            testbed.faultTargetNames = Set.of("gateway-1", "watchtower-0", "guarantor-3-0", "guarantor-3-1");
+            testbed.faultTargetNames = testbed.hosts.stream()
+                    .map(host -> host.machine.getEndpoint().host())
+                    .filter(name -> name.matches(targetPattern))
+                    .collect(Collectors.toSet());
             testbed.simulation.getNetwork().dropMessages(isDropped);
         });
     }
