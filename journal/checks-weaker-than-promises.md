@@ -16,7 +16,7 @@
 | History checker, honest taps | Three P5 rules skipped them, and TypeScript taps had no deadline | Java, HTTP and TypeScript taps record when they were sent and when they ended |
 | Simulation, deadlines | None ran during random faults | Both run during overlapping faults of one gateway, one watchtower and one operator |
 | Black-box audit | Cases read a balance after a fixed time, which a busy machine can miss | Unchanged. Polling for the result was undone, because two independent reviewers (models) found that it extended the deadlines and could miss a second payment |
-| Shipped workloads | The test command ran none | `WorkloadAttacksTest` and `WorkloadFaultsTest` run the 13 that the guarantees name, for 12 s at about 10 taps a second. That overloads nothing |
+| Shipped workloads | The test command ran none | `WorkloadAttacksTest` and `WorkloadFaultsTest` run the 13 that the guarantees name, for 12 s at about 10 taps a second. Each requires its faults, attacks and convictions, and all but `outage` an accepted honest tap, for which the tap timeout is 10 s. For the two overloads, a gateway takes one payment at a time |
 | Rolling restart | Tap timeouts of 20 s | Also 300 ms, in simulated time |
 
 Two checks demanded too much. In about 1% of the seeds, a second device asked for its offsets and more than n-k colluders reported the whole lock as signed.

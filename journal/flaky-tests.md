@@ -28,3 +28,14 @@ with it the simulated CPU time, depended on real time.
 ## A shared build directory
 
 Two system tests ran `npm ci` in the checkout's SDK, from parallel JVMs. Each test that runs the SDK now builds its own copy.
+
+## The short form of `convictions`
+
+It failed with `evidence_late` on six overloaded cores. Its compressed schedule stopped the ledger and every watchtower 2 s after the first double spend, when no evidence was due yet and nothing could publish it later.
+The test was wrong. It now keeps the same faults and checks, and stops the watchtowers after 8 s.
+
+## A reversal that was not final in the audit
+
+`VariantFaultsAuditTest` once got `reversal_not_final` after 4 s, for its first reversal at the second gateway group, on a host that was short of CPU time. **The cause is not proven.**
+That was also the only tap whose two key changes fell into different batches, but forcing this gave a final answer three times out of three.
+On six overloaded cores that gateway's first reversal took 1.6 s, and the others 0.7 s. The search found [one regression](pause-delayed-reversals.md) that could add 0.8 s.

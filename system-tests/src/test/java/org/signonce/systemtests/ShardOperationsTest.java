@@ -7,6 +7,7 @@ import static org.signonce.systemtests.ClusterExtension.waitUntil;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
@@ -201,11 +202,7 @@ class ShardOperationsTest {
         recoverOperator(remainingNodes, remainingNodes);
         assertThat(CLUSTER.runCommand("shard", "reopen", "0").stderr())
                 .contains(nodes.getLast().name(), "--members-are-stopped");
-        waitUntil(
-                "no change of the leader interrupts the command",
-                () -> CLUSTER.runCommand("shard", "reopen", "0", "--members-are-stopped")
-                                .exitCode()
-                        != ExitCode.UNAVAILABLE);
+        reopenFirstShard();
         admin.waitForStatus(
                 "the shard to serve", status -> status.shards().getFirst().state() == ShardState.SERVING);
 
@@ -234,6 +231,22 @@ class ShardOperationsTest {
                     .requireSuccess();
             cluster.startNode(node);
         }
+    }
+
+    /** Requires exit code 0, unless an attempt that a change of the leader interrupted has reopened the shard. */
+    private static void reopenFirstShard() throws Exception {
+        var isOutcomeUnknown = new AtomicBoolean();
+        waitUntil("no change of the leader interrupts the command", () -> {
+            CommandResult result = CLUSTER.runCommand("shard", "reopen", "0", "--members-are-stopped");
+            if (result.exitCode() == ExitCode.UNAVAILABLE) {
+                isOutcomeUnknown.compareAndSet(false, result.stderr().contains("either completed or had no effect"));
+                return false;
+            }
+            if (!isOutcomeUnknown.get() || !result.stderr().contains("is not closed")) {
+                result.requireSuccess();
+            }
+            return true;
+        });
     }
 
     /** With a timeout of 0 the command gives up as soon as it has started the operation. */

@@ -36,9 +36,12 @@ final class ShortWorkload {
             "shards_per_committee", 2);
 
     private static final int MAX_ATTACKS_PER_SECOND = 3;
+    private static final int LONG_TAP_TIMEOUT_MILLIS = 10_000;
+    private static final int OVERLOAD_LINK_DELAY_MILLIS = 20;
 
     private final String name;
     private final ObjectNode root;
+    private boolean expectsAcceptance;
 
     /** {@code topology} is a JSON object whose keys replace those of the file. */
     ShortWorkload(String name, String topology) throws IOException {
@@ -51,8 +54,33 @@ final class ShortWorkload {
         compressFaultSchedule();
     }
 
-    /** {@code expectedCounter} shows that the run exercised what the workload is for. */
-    void assertNoViolation(Path directory, String expectedCounter) throws IOException, InterruptedException {
+    /** Requires an accepted honest tap, and extends the tap timeout so that a slow host meets that too. */
+    ShortWorkload expectAcceptance() {
+        expectsAcceptance = true;
+        root.withObjectProperty("traffic").put("tap_timeout_millis", LONG_TAP_TIMEOUT_MILLIS);
+        return this;
+    }
+
+    /** Makes the low rate an overload on any host: a gateway takes one payment at a time, and each needs several round trips. */
+    ShortWorkload limitCapacity() {
+        root.withObjectProperty("topology").put("link_delay_millis", OVERLOAD_LINK_DELAY_MILLIS);
+        root.withObject("/topology/settings/gateway")
+                .put("min_payments_in_flight", 1)
+                .put("max_payments_in_flight", 1);
+        return this;
+    }
+
+    /** Replaces the compressed times of the timed fault at {@code index}. */
+    ShortWorkload rescheduleFault(int index, int atSeconds, int durationMillis) {
+        root.withObject("/faults/timed/" + index)
+                .put("at_seconds", atSeconds)
+                .withObjectProperty("fault")
+                .put("duration_millis", durationMillis);
+        return this;
+    }
+
+    /** The space-separated {@code expectedCounters} must be positive, which shows that the run did what the workload is for. */
+    void assertNoViolation(Path directory, String expectedCounters) throws IOException, InterruptedException {
         var overrides = new WorkloadFile.Overrides(TAPS_PER_SECOND, DURATION_SECONDS, null);
         List<String> progress = new CopyOnWriteArrayList<>();
         WorkerResult result = BenchRun.runWorkload(
@@ -63,10 +91,18 @@ final class ShortWorkload {
         String description = String.join("\n", progress) + "\n" + report.counters();
         assertThat(report.violations()).as(description).isEmpty();
         assertThat(report.unsettled()).as(description).isZero();
-        assertThat(report.counters())
-                .as(description)
-                .containsKey(expectedCounter)
-                .doesNotContainKey("exited_nodes");
+        if (root.has("faults")) {
+            assertThat(report.faultsInjected()).as(description).isPositive();
+        }
+        if (expectsAcceptance) {
+            assertThat(report.accepted()).as(description).isPositive();
+        }
+        assertThat(report.counters()).as(description).doesNotContainKey("exited_nodes");
+        for (String counter : expectedCounters.split(" +", -1)) {
+            assertThat(report.counters().getOrDefault(counter, 0L))
+                    .as("%s after %s", counter, description)
+                    .isPositive();
+        }
     }
 
     private void compressFaultSchedule() {

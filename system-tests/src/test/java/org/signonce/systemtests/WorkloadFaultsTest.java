@@ -2,6 +2,7 @@ package org.signonce.systemtests;
 
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,15 +15,20 @@ class WorkloadFaultsTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
+    @Test
+    void shortOutageFailsTapsWithoutAViolation() throws Exception {
+        new ShortWorkload("outage", "{\"nodes_per_operator\": 1}")
+                .assertNoViolation(directory, "fault.partition history.failed_honest_taps");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            outage      | fault.partition  | {"nodes_per_operator": 1}
-            fallback    | fault.clock_step | {"nodes_per_operator": 1}
-            split-votes | races            | {"nodes_per_operator": 3, "ledger_partitions": 1}
-            chaos       | history.taps     | {"operators": 3, "committee_size": 3, "threshold": 2}
-            mixed       | double_spends    | {"operators": 5, "committees": 1, "nodes_per_operator": 3, "ledger_partitions": 2}
+            fallback    | fault.clock_step fault.ledger_stall history.reclaims | {"nodes_per_operator": 1}
+            split-votes | races fault.kill fault.pause fault.empty_disk | {"nodes_per_operator": 3, "ledger_partitions": 1}
+            chaos       | conflict_probes | {"operators": 3, "committee_size": 3, "threshold": 2}
+            mixed       | double_spends history.max_convicted_operators | {"operators": 5, "committees": 1, "nodes_per_operator": 3, "ledger_partitions": 2}
             """)
-    void shortFormHasNoViolation(String name, String expectedCounter, String topology) throws Exception {
-        new ShortWorkload(name, topology).assertNoViolation(directory, expectedCounter);
+    void shortFormHasNoViolation(String name, String expectedCounters, String topology) throws Exception {
+        new ShortWorkload(name, topology).expectAcceptance().assertNoViolation(directory, expectedCounters);
     }
 }

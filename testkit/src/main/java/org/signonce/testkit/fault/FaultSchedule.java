@@ -121,7 +121,7 @@ public final class FaultSchedule implements AutoCloseable {
         }
     }
 
-    /** Waits for {@code atSeconds} and then for an admissible target; gives up when the measured interval ends. */
+    /** Waits for {@code atSeconds} and then for an admissible target; tries at least once, and until the measured interval ends. */
     private void startFaultAt(double atSeconds, Action action, SplittableRandom random) throws InterruptedException {
         if (atSeconds >= durationSeconds) {
             return;
@@ -135,7 +135,7 @@ public final class FaultSchedule implements AutoCloseable {
             retireCommittee(action);
             return;
         }
-        while (getElapsedSeconds() < durationSeconds) {
+        do {
             Optional<RunContext.Task> fault = action.type().isReconfiguration()
                     ? acquireOperator(action, random)
                     : targets.acquireNodes(action, random).map(nodes -> () -> runNodeFault(action, nodes));
@@ -144,7 +144,7 @@ public final class FaultSchedule implements AutoCloseable {
                 return;
             }
             Thread.sleep(TARGET_POLL_INTERVAL_MILLIS);
-        }
+        } while (getElapsedSeconds() < durationSeconds);
     }
 
     private void retireCommittee(Action action) throws InterruptedException {
