@@ -99,7 +99,12 @@ export class GatewayRouter {
 
   /** Returns the best gateway that is not in `failed`. Once all have failed, it empties `failed` and starts over. */
   selectNextGateway(subject: Partitioned, failed: Endpoint[]): Endpoint {
-    if (this.#listEligibleLinks().every(({ endpoint }) => failed.includes(endpoint))) failed.length = 0;
+    const links = this.#listEligibleLinks();
+    if (links.every(({ endpoint }) => failed.includes(endpoint))) {
+      failed.length = 0;
+      // Only payments report failures, so a probe has to show whether the kept gateways are the cause.
+      for (const link of links.slice(0, KEPT_GATEWAYS)) void this.#checkLink(link);
+    }
     return this.selectGateway(subject, failed) as Endpoint;
   }
 
@@ -152,6 +157,14 @@ export class GatewayRouter {
 
   stop(): void {
     this.#isStopped = true;
+  }
+
+  async #checkLink(link: Link): Promise<void> {
+    if (link.isRecovering || this.#isStopped) return;
+    link.isRecovering = true;
+    await this.#probeGateway(link, true);
+    link.isRecovering = false;
+    await this.#probeUntilReady(link, true);
   }
 
   async #probeUntilReady(link: Link, delaysFirstProbe: boolean): Promise<void> {

@@ -107,3 +107,16 @@ test("failed releases go through every gateway of every group", async (context) 
 
   assert.equal(askedPorts.size, 6);
 });
+
+test("a retry loop without payments leaves three dead gateways", async (context) => {
+  const { router, errorsByPort } = await connectToThreeSites(context, 3);
+  const subject = { committeeId: 0, owner: "0".repeat(64) };
+  const failed: Endpoint[] = [];
+  for (let index = 0; index < 3; index++) failed.push(router.selectNextGateway(subject, failed));
+  for (const { port } of failed) errorsByPort.set(port, "UNAVAILABLE");
+
+  router.selectNextGateway(subject, failed);
+  await yieldToEventLoop();
+
+  assert.ok(!errorsByPort.has(router.selectNextGateway(subject, failed).port));
+});

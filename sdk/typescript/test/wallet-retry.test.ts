@@ -254,9 +254,10 @@ test("a restored wallet signs no transfer while an earlier one has not reached t
 for (const amount of [400n, 1_000n]) {
   for (const mode of ["stale", "synchronized", "synchronized without the index", "stale without the index"]) {
     test(`an older copy pays a request ID once, with amount=${amount} and mode=${mode}`, async (context) => {
-      const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n, 1_000n);
+      const { transport, openAfterCrash } = await createWallet(context, 1_000n, 1_000n);
       transport.startGateways();
-      const copy = await openAfterCrash();
+      // Both are reopened, and so take equal locks in the same order.
+      const [wallet, copy] = [await openAfterCrash(), await openAfterCrash()];
       const request = [ANCHORS.ledgerKey, amount, { requestId: "order-1" }] as const;
       const outcome = await wallet.send(...request);
       // The copy's transfer has a later fallback time, and so is another spend.

@@ -98,6 +98,11 @@ final class GatewayLink {
         }
     }
 
+    /** Probes the gateway unless that is in progress. Its state stays as it is until the probe ends. */
+    void scheduleProbe() {
+        scheduleRecovery(Duration.ZERO);
+    }
+
     /** Updates the state and the round trip. A gateway that is not ready is probed again until it is. */
     void probeGateway(Runnable onFinished) {
         long startMillis = environment.getMonotonicMillis();

@@ -96,11 +96,24 @@ public final class GatewayRouter {
 
     /** Returns the gateway for a retry loop: attempt 0 uses the best one, and later attempts rotate through three. */
     public Endpoint selectGateway(long partitionKey, int attemptIndex) {
+        if (attemptIndex > 0 && attemptIndex % KEPT_GATEWAYS == 0) {
+            probeKeptGateways();
+        }
         List<Endpoint> selected = new ArrayList<>(KEPT_GATEWAYS);
         while (selected.size() <= attemptIndex % Math.min(KEPT_GATEWAYS, links.size())) {
             selected.add(Objects.requireNonNull(selectGateway(partitionKey, selected)));
         }
         return selected.getLast();
+    }
+
+    /** Call this when a call other than a payment has failed at each of them. Only a probe shows whether they are the cause. */
+    public void probeKeptGateways() {
+        listKeptLinks().forEach(GatewayLink::scheduleProbe);
+    }
+
+    /** Returns whether the kept gateways have failed, so that further ones are selected. */
+    public boolean usesFurtherGateways() {
+        return countEligibleLinks() > KEPT_GATEWAYS;
     }
 
     /** Returns false while every gateway is silent or unreachable, so that a payment would fail. */

@@ -121,9 +121,9 @@ final class ReversalQueue {
         }
         inFlightCount = batch.size();
         receiptCount = 0;
-        hasRoundFailed = false;
         Endpoint gateway =
                 selectGateway(batch.getFirst().request().signedSpend().spend().partitionKey());
+        hasRoundFailed = false;
         client.reverseTaps(
                 gateway,
                 batch.stream().map(Reversal::toNamedReversal).toList(),
@@ -141,6 +141,9 @@ final class ReversalQueue {
             return gateway;
         }
         clearFailures();
+        if (hasRoundFailed) {
+            router.probeKeptGateways();
+        }
         return selectGateway(partitionKey);
     }
 

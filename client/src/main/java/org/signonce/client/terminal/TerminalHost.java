@@ -44,6 +44,10 @@ public final class TerminalHost {
     private static final long MIN_HEDGE_DELAY_MILLIS = 150;
     private static final Duration REVERSAL_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(5);
+
+    /** Lets the probes of gateways that refuse connections fail. */
+    private static final Duration PROBE_WAIT = Duration.ofMillis(250);
+
     private static final long CLOSE_NOTE_TIMEOUT_MILLIS = 2_000;
     /** A log of version 1 does not mark failed taps, and only its newest intents can have been undecided. */
     private static final int MAX_CHECKED_VERSION_1_INTENTS = 4;
@@ -175,12 +179,26 @@ public final class TerminalHost {
 
     /** Refunds part or all of a settled payment. It needs the merchant's own credential, and is safe to repeat. */
     public void refund(RefundRequest request, Duration timeout, Consumer<SettlementOutcome> callback) {
-        callWithFailover(client::refundPayments, request, request.spend(), timeout, 0, callback);
+        callWithFailover(
+                client::refundPayments,
+                request,
+                request.spend(),
+                timeout,
+                environment.getMonotonicMillis() + timeout.toMillis(),
+                0,
+                callback);
     }
 
     /** Fetches the ledger's state of a payment. */
     public void getPaymentStatus(StatusRequest request, Duration timeout, Consumer<SettlementOutcome> callback) {
-        callWithFailover(client::getPaymentStatus, request, request.spend(), timeout, 0, callback);
+        callWithFailover(
+                client::getPaymentStatus,
+                request,
+                request.spend(),
+                timeout,
+                environment.getMonotonicMillis() + timeout.toMillis(),
+                0,
+                callback);
     }
 
     /** Finds the spend of a tap, and waits up to {@code timeout} for it to reach the ledger. */
@@ -387,16 +405,30 @@ public final class TerminalHost {
             Q request,
             Spend spend,
             Duration timeout,
+            long deadlineMillis,
             int attemptIndex,
             Consumer<SettlementOutcome> callback) {
         var gateway = router.selectGateway(spend.partitionKey(), attemptIndex);
         call.send(gateway, List.of(request), timeout.dividedBy(3), (_, outcome) -> {
             RefusalCode refusal = outcome.refusal();
-            if ((refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.REVERSAL_KEY_UNREGISTERED)
-                    && attemptIndex < 2) {
-                callWithFailover(call, request, spend, timeout, attemptIndex + 1, callback);
-            } else {
+            boolean isRepeated = refusal == RefusalCode.UNAVAILABLE || refusal == RefusalCode.REVERSAL_KEY_UNREGISTERED;
+            Runnable repeat =
+                    () -> callWithFailover(call, request, spend, timeout, deadlineMillis, attemptIndex + 1, callback);
+            if (!isRepeated || attemptIndex > 2) {
                 callback.accept(outcome);
+            } else if (attemptIndex < 2) {
+                repeat.run();
+            } else {
+                router.probeKeptGateways();
+                boolean hasTimeLeft = deadlineMillis - environment.getMonotonicMillis()
+                        > timeout.dividedBy(3).plus(PROBE_WAIT).toMillis();
+                environment.schedule(hasTimeLeft ? PROBE_WAIT : Duration.ZERO, () -> {
+                    if (hasTimeLeft && router.usesFurtherGateways()) {
+                        repeat.run();
+                    } else {
+                        callback.accept(outcome);
+                    }
+                });
             }
         });
     }

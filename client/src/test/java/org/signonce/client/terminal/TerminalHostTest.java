@@ -25,8 +25,11 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
@@ -64,6 +67,48 @@ class TerminalHostTest {
 
         assertThat(gateways.submissions).hasSize(1);
         assertThat(gateways.reversals).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"status", "lookup", "reversal"})
+    void callWithoutAPaymentLeavesADeadNearGroup(String callKind) {
+        List<Endpoint> endpoints = ScriptedGateways.createEndpoints(6);
+        List<Endpoint> distant = endpoints.subList(3, 6);
+        directory = ScriptedGateways.createDirectory(network, endpoints);
+        simulation = new Simulation(1, network.networkId);
+        gateways = new ScriptedGateways(simulation, endpoints);
+        machine = simulation.addClientMachine("terminal");
+        simulation
+                .getNetwork()
+                .delayMessages(message -> distant.contains(message.destination()), Duration.ofMillis(20));
+        restartAfterPowerLoss();
+        simulation.<Integer>await(host::connect);
+        Tap tap = host.beginTap(credential, FARE);
+        Payment payment = pay(tap.getInvoice());
+        List<Endpoint> reached = new ArrayList<>();
+        simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && !message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)) {
+                reached.add(message.destination());
+            }
+        });
+        if (callKind.equals("reversal")) {
+            host.submit(tap, payment, TIMEOUT, _ -> {});
+            host.abort(tap);
+            simulation.runFor(Duration.ofMillis(50));
+        }
+        endpoints
+                .subList(0, 3)
+                .forEach(gateway -> simulation.getMachines().get(gateway).kill());
+
+        Duration timeout = Duration.ofSeconds(10);
+        if (callKind.equals("status")) {
+            host.getPaymentStatus(new StatusRequest(credential, payment.spend()), timeout, _ -> {});
+        } else if (callKind.equals("lookup")) {
+            host.findPayment(new PaymentLookup(credential, payment.spend().paymentId()), timeout, _ -> {});
+        }
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(reached).containsAnyElementsOf(distant);
     }
 
     @Test
