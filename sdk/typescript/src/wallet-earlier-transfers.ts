@@ -20,7 +20,7 @@ const READ_TIMEOUT_MILLIS = 2_000;
 const SETTLEMENT_TIMEOUT_MILLIS = 15_000;
 const transferCodec = prefixed(1, spendCodec);
 
-/** Call this when the ledger or the guarantors report coins above the wallet's offset, which may have paid any request. */
+/** Call this on finding coins that another store of the key has signed, which may have paid any request. */
 export function recordForeignOffset(state: WalletState): Change[] {
   state.foreignOffsetCount++;
   return state.pendingScans.update(SCAN_KEY, true);
@@ -87,7 +87,7 @@ export class EarlierTransfers {
   async findTransfer(nonce: Hex, synchronize: () => Promise<unknown>): Promise<Spend | undefined> {
     const deadline = new Deadline(SETTLEMENT_TIMEOUT_MILLIS);
     // Another store of the key may have paid unnoticed, as the original of a restored copy. A transfer does not depend on the ledger.
-    if (!this.isIncomplete) await this.#awaitReadBriefly(this.#shareRead(false));
+    if (!this.isIncomplete) await this.#awaitPages(this.#shareRead(false));
     for (let attemptIndex = 0; ; attemptIndex++) {
       const isComplete =
         !this.isIncomplete || (await synchronize().then(() => !this.isIncomplete || this.#shareRead(true)));
@@ -116,14 +116,19 @@ export class EarlierTransfers {
    */
   async startRead(): Promise<void> {
     if (!this.isIncomplete) return;
-    const read = this.#awaitReadBriefly(this.#shareRead(true));
+    const read = Promise.race([this.#shareRead(true).catch(() => {}), this.#readTimeout]);
     if (this.#hasStarted) return;
     this.#hasStarted = true;
     await read;
   }
 
-  async #awaitReadBriefly(read: Promise<boolean>): Promise<void> {
-    await Promise.race([read.catch(() => {}), this.#readTimeout]);
+  /** Never rejects. Each page restarts the timeout. */
+  async #awaitPages(read: Promise<boolean>): Promise<void> {
+    const finished = read.catch(() => {}).then(() => true);
+    for (let timeout: Promise<void> | undefined; timeout !== this.#readTimeout;) {
+      timeout = this.#readTimeout;
+      if (await Promise.race([finished, timeout])) return;
+    }
   }
 
   #shareRead(followsRefresh: boolean): Promise<boolean> {
@@ -182,6 +187,7 @@ export class EarlierTransfers {
     for (let hasMore = true; hasMore;) {
       const page = await ledger.readTransfers(partition, owner, this.#getNextPosition(partition));
       if (page === null) return false;
+      this.#readTimeout = sleepInBackground(READ_TIMEOUT_MILLIS);
       await state.write(page.spends.flatMap((spend) => this.#restoreSpend(spend)));
       this.#nextPositionByPartition.set(partition, page.next);
       hasMore = page.hasMore;

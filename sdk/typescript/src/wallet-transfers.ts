@@ -19,7 +19,7 @@ import { verifyCertificate } from "./verifier.js";
 import type { Certificate } from "./votes.js";
 import { isConsumed } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
-import type { EarlierTransfers } from "./wallet-earlier-transfers.js";
+import { type EarlierTransfers, recordForeignOffset } from "./wallet-earlier-transfers.js";
 import { WalletError } from "./wallet-error.js";
 import { reachesPayee } from "./wallet-refresh.js";
 import { createRequestKey, createReuseError, markAnswered, type RequestOptions } from "./wallet-requests.js";
@@ -168,7 +168,10 @@ export class TransferSender {
     const outcome = await gateways.submitPayment(request, new Deadline(TRANSFER_TIMEOUT_MILLIS));
     const spendId = computeSpendId(network.networkId, spend);
     if (outcome.kind === "refused" && !isRetryable(outcome.code)) {
-      await state.write(state.abandonTransfer(recordKey));
+      await state.write([
+        ...state.abandonTransfer(recordKey),
+        ...(outcome.code === "conflict" ? recordForeignOffset(state) : []),
+      ]);
       return { spendId, ...outcome };
     }
     const isAccepted = outcome.kind === "accepted" && this.#certifies(outcome.certificate, spendId);

@@ -5,6 +5,7 @@ import type { PaymentRequest } from "../src/gateway.js";
 import { computeOperationId, type LockStatus, signedOperationCodec } from "../src/ledger.js";
 import { Network } from "../src/network.js";
 import type { Payment } from "../src/objects.js";
+import { sleep } from "../src/retry.js";
 import { Store } from "../src/store.js";
 import { CallError } from "../src/transport.js";
 import { Wallet } from "../src/wallet.js";
@@ -278,6 +279,38 @@ for (const amount of [400n, 1_000n]) {
     });
   }
 }
+
+test("an older copy reads slow pages to the end before it sends", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  const copy = await openAfterCrash();
+  const outcome = await wallet.send(...ORDER);
+  const readPage = transport.handlers[READ_TRANSFERS] as (request: unknown) => unknown;
+  let emptyPageCount = 3;
+  transport.handlers[READ_TRANSFERS] = (request: { start: unknown }) =>
+    emptyPageCount-- > 0
+      ? sleep(800).then(() => ({ spends: [], next: request.start, hasMore: true }))
+      : readPage(request);
+  transport.sealBatches(3n);
+  const submissionCount = transport.getCalls(SUBMIT_PAYMENTS).length;
+
+  assert.deepEqual(await copy.send(...ORDER), outcome);
+  assert.equal(transport.getCalls(SUBMIT_PAYMENTS).length, submissionCount);
+});
+
+test("an older copy whose transfer got a conflict sends nothing until it has read the transfers", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  const copy = await openAfterCrash();
+  const outcome = await wallet.send(...ORDER);
+  const workingHandlers = { ...transport.handlers };
+  transport.handlers[READ_TRANSFERS] = () => Promise.reject(new CallError("FORBIDDEN", "the mock fails"));
+
+  assert.equal((await copy.send(ORDER[0], ORDER[1], { requestId: "order-2" })).kind, "pending");
+  await assert.rejects(copy.send(...ORDER), { name: "CallError" });
+  Object.assign(transport.handlers, workingHandlers);
+  assert.deepEqual(await copy.send(...ORDER), outcome);
+});
 
 test("a restored wallet recognizes the request ID of a funding", async (context) => {
   const { wallet, transport } = await createWallet(context);

@@ -28,7 +28,7 @@ record RestoreBarrier(WalletContext context, WalletRefresher refresher, RangeRec
         return new CallFailedException(
                 ErrorCode.UNAVAILABLE,
                 "coins that this key signed before the restore, or on another device, are not settled, and may pay this request;"
-                        + " this call sent nothing, so repeat it later with the same request ID");
+                        + " repeat it later with the same request ID");
     }
 
     private CompletableFuture<Void> pollLedger(BooleanSupplier isRequestKnown, long deadlineMillis) {

@@ -29,6 +29,10 @@ final class TransferRestorer {
     private CompletableFuture<Void> lastReadTimeout = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> pendingRecords = CompletableFuture.completedFuture(null);
     private boolean hasStarted;
+
+    /** A checkpoint holds every tracked spend, so a short read of the wallet's own spends writes none. */
+    private boolean needsCheckpoint;
+
     private boolean isLedgerUpgraded = true;
 
     TransferRestorer(WalletContext context, FundingRestorer fundings) {
@@ -50,18 +54,18 @@ final class TransferRestorer {
             return CompletableFuture.completedFuture(null);
         }
         hasStarted = true;
-        return awaitReadBriefly();
+        return awaitReadOrTimeout();
     }
 
     /**
-     * Reads what another store of the key may have paid unnoticed, as the original of a restored copy. The result never fails and
-     * waits only briefly, because a transfer does not depend on the ledger.
+     * Reads what another store of the key may have paid unnoticed, as the original of a restored copy. The result never fails, and
+     * waits only while pages arrive, because a transfer does not depend on the ledger.
      */
     CompletableFuture<?> tryRead() {
         if (lastRead.isDone()) {
             beginRead(/* followsRefresh= */ false);
         }
-        return awaitReadBriefly();
+        return awaitPages();
     }
 
     /** Completes once the store holds every transfer that the ledger has at this call. */
@@ -84,7 +88,15 @@ final class TransferRestorer {
         lastRead = readPartitions(followsRefresh);
     }
 
-    private CompletableFuture<?> awaitReadBriefly() {
+    private CompletableFuture<Void> awaitPages() {
+        CompletableFuture<Boolean> read = lastRead;
+        return awaitReadOrTimeout()
+                .thenCompose(_ -> read.isDone() || lastReadTimeout.isDone()
+                        ? CompletableFuture.completedFuture(null)
+                        : awaitPages());
+    }
+
+    private CompletableFuture<?> awaitReadOrTimeout() {
         return CompletableFuture.anyOf(lastRead.exceptionally(_ -> false), lastReadTimeout);
     }
 
@@ -119,12 +131,16 @@ final class TransferRestorer {
                 .thenApply(isListed -> {
                     boolean isLastRead = isSettled && foreignOffsetCount == state.foreignOffsetCount;
                     isLedgerUpgraded = isListed;
+                    needsCheckpoint |= state.lacksEarlierTransfers;
                     state.lacksEarlierTransfers &= !(isLastRead && isListed);
                     state.nextTransferHeight = partitions.stream()
                             .mapToLong(partition -> getNextPosition(partition).height())
                             .min()
                             .orElse(state.nextTransferHeight);
-                    context.store().saveCheckpoint();
+                    if (needsCheckpoint) {
+                        needsCheckpoint = false;
+                        context.store().saveCheckpoint();
+                    }
                     return isLastRead || !isListed;
                 });
     }
@@ -138,6 +154,7 @@ final class TransferRestorer {
         OpenSpend open = state.openSpends.get(spend.paymentId());
         if (spend.isMerchantPayment()) {
             if (!context.store().hasPaid(spend.payee().key(), spend.paymentId())) {
+                needsCheckpoint = true;
                 state.recentInvoices.add(
                         state.computeInvoiceDigest(spend.payee().key(), spend.paymentId()));
             }
@@ -166,8 +183,12 @@ final class TransferRestorer {
     }
 
     private void applyPage(int partition, TransferPage page) {
+        lastReadTimeout = Futures.delay(context.environment(), READ_TIMEOUT);
         page.spends().forEach(this::restoreSpend);
-        context.store().saveCheckpoint();
+        if (needsCheckpoint) {
+            context.store().saveCheckpoint();
+        }
+        needsCheckpoint |= page.hasMore();
         nextPositionByPartition.put(partition, page.next());
     }
 }

@@ -89,6 +89,9 @@ final class TransferSender {
         if (open != null) {
             open.abandonTransfer();
         }
+        if (outcome.refusal() == RefusalCode.CONFLICT) {
+            store.state.recordForeignOffset();
+        }
         return store.commitState().thenApply(_ -> outcome);
     }
 }

@@ -173,9 +173,13 @@ final class WalletState implements Encodable {
         if (Math.min(offset, held.lock.amount()) > held.nextOffset) {
             held.advanceTo(offset);
             held.offsetSuspect = true;
-            lacksEarlierTransfers = true;
-            foreignOffsetCount++;
+            recordForeignOffset();
         }
+    }
+
+    void recordForeignOffset() {
+        lacksEarlierTransfers = true;
+        foreignOffsetCount++;
     }
 
     HeldLock addLock(Lock lock, boolean offsetKnown) {

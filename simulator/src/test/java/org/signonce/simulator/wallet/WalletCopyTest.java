@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +18,7 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.simulated.SimulatedDisk;
 
 /** Requests that another store of the same key has paid, as after the restore of an older copy. */
 class WalletCopyTest {
@@ -99,6 +102,52 @@ class WalletCopyTest {
         restored.awaitBalance(balance -> balance.spendable() == 600, Duration.ofSeconds(10));
 
         assertIsRepetition(sendOrder(restored, 400), delayed);
+    }
+
+    @Test
+    void olderCopyReadsABacklogOfItsOwnTransfersToTheEnd() {
+        shop.await(original.fundLocks(600).wallet.sendAll(Collections.nCopies(600, new Payout(recipient, 1)), "wages"));
+        original.awaitBalance(balance -> balance.unsettled() == 0, Duration.ofSeconds(10));
+        Shop.Device copy = copyWallet(original);
+        Transfer first = sendOrder(original.fundLocks(400), 400);
+        shop.runBatches(3);
+        copy.fundLocks(400);
+        shop.simulation
+                .getNetwork()
+                .delayMessages(
+                        message -> message.isRequest() && message.hasMethod(LedgerMethods.READ_TRANSFERS),
+                        Duration.ofMillis(900));
+
+        assertIsRepetition(sendOrder(copy, 400), first);
+    }
+
+    @Test
+    void copyWhoseTransferGotAConflictSendsNothingUntilItHasReadTheTransfers() {
+        Shop.Device copy = copyWallet(original.fundLocks(1_000));
+        Transfer first = sendOrder(original, 400);
+        shop.runBatches(3);
+        Cancellable loss = dropTransferReads();
+
+        assertThat(shop.await(copy.wallet.send(recipient, 400, "order-2")).isAccepted())
+                .isFalse();
+        assertThatThrownBy(() -> sendOrder(copy, 400)).isInstanceOf(CallFailedException.class);
+        loss.cancel();
+        assertIsRepetition(sendOrder(copy, 400), first);
+    }
+
+    @Test
+    void readBeforeATransferWritesNoCheckpoint() {
+        shop.await(
+                original.fundLocks(1_000).wallet.sendAll(Collections.nCopies(200, new Payout(recipient, 1)), "wages"));
+        SimulatedDisk disk = original.machine.getDisk();
+        IntSupplier byteCount =
+                () -> disk.listFiles().stream().mapToInt(disk::getFileSize).sum();
+        shop.runBatches(3);
+        int earlierByteCount = byteCount.getAsInt();
+
+        sendOrder(original, 1);
+
+        assertThat(byteCount.getAsInt() - earlierByteCount).isBetween(1, 2_000);
     }
 
     private Shop.Device copyWallet(Shop.Device device) {
