@@ -18,4 +18,7 @@ the gateway first looks for the payout's note or the payment's refund, and the c
 ## A refund of 0.2.0
 
 Another independent tester (a model) repeated a refund of 0.2.0 whose ID ended with a space, and got a final `invalid_parameter`. The ledger's events omit a hashed nonce from before rules version 3, so the gateway found no stored refund.
-Such a refund of the same payment and amount now counts as a possible match, and the ledger decides by its nonce (`MerchantIdsTest`). The cost is that a new ID with such a character is not refused in exactly that case.
+Such a refund of the same payment and amount now counts as a possible match (`MerchantIdsTest`).
+
+The first version submitted every possible match, so a look-alike of a paid ID was paid again, as a further tester (a model) showed. The gateway now first orders a refund of more than the price with that nonce. The ledger can only refuse it, and the code
+tells whether it knows the nonce (`GatewayReversalTest`). That costs one more ledger call for such an ID.

@@ -286,6 +286,24 @@ class GatewayReversalTest {
     }
 
     @Test
+    void probeOfARefundIdPaysNothingAndChangesNoLaterAnswer() {
+        fixture.submitPayment(payment);
+        fixture.runBatches(2);
+        assertThat(refund(apiKey, 1, 100).state()).isEqualTo(State.REFUNDED);
+
+        for (long refundId : new long[] {1, 2, 1, 2}) {
+            SettlementOutcome outcome = fixture.simulation.await(callback -> fixture.gateways[0]
+                    .getSettlementService()
+                    .probeRefundId(apiKey, payment.spend(), refundId, callback));
+            assertThat(outcome.refusal())
+                    .isEqualTo(refundId == 1 ? RefusalCode.REFUND_ID_REUSED : RefusalCode.REFUND_LIMIT_EXCEEDED);
+        }
+
+        assertThat(refund(apiKey, 1, 100).refundedAmount()).isEqualTo(100);
+        assertThat(refund(apiKey, 2, 100).refundedAmount()).isEqualTo(200);
+    }
+
+    @Test
     void refundsAreIdempotentAndLimitedToThePrice() {
         assertThat(refund(apiKey, 1, 100).refusal()).isEqualTo(RefusalCode.NOT_SETTLED);
         fixture.submitPayment(payment);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -204,7 +205,15 @@ final class SettlementHandlers {
                 if (found.stream()
                         .flatMap(payment -> payment.events().stream())
                         .anyMatch(event -> MerchantIds.mayBeRefund(event, hash, amount))) {
-                    callback.accept(hash);
+                    settlements.probeRefundId(request.credential(), spend, hash, outcome -> {
+                        if (outcome.refusal() == RefusalCode.REFUND_ID_REUSED) {
+                            callback.accept(hash);
+                        } else if (outcome.refusal() == RefusalCode.REFUND_LIMIT_EXCEEDED) {
+                            exchange.sendError(idError);
+                        } else {
+                            exchange.sendError(Objects.requireNonNull(findError(outcome)));
+                        }
+                    });
                 } else {
                     exchange.sendError(idError);
                 }

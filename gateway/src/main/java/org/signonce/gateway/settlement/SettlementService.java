@@ -104,6 +104,17 @@ public final class SettlementService {
         serveRequests(requests, request -> request.credential().merchant(), check, this::submitRefunds, callback);
     }
 
+    /**
+     * Asks the ledger whether {@code spend} has a refund with {@code refundId}, by ordering one that exceeds the price. The outcome is
+     * always a refusal: {@code REFUND_ID_REUSED} if that refund exists, and {@code REFUND_LIMIT_EXCEEDED} if it does not.
+     */
+    public void probeRefundId(
+            GatewayCredential credential, Spend spend, long refundId, Consumer<SettlementOutcome> callback) {
+        refundPayments(
+                List.of(new RefundRequest(credential, spend, refundId, spend.amount() + 1)),
+                outcomes -> callback.accept(outcomes.getFirst()));
+    }
+
     public void getPaymentStatuses(List<StatusRequest> requests, Consumer<List<SettlementOutcome>> callback) {
         Function<StatusRequest, Validation> check =
                 request -> authorizer.checkPayee(request.credential(), request.spend());
@@ -178,7 +189,7 @@ public final class SettlementService {
                                 case EXCLUDED_UNLESS_SETTLED, UNKNOWN ->
                                     new CallResult.Failure<>(
                                             ErrorCode.UNAVAILABLE,
-                                            "too few gateways have answered to rule out another spend with this payment_id");
+                                            "too few gateways have answered to rule out another spend with this payment_id; repeat the request, or name the payment by its spend_id");
                             }));
         } else {
             callback.accept(selected);
