@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,12 +13,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -37,6 +40,28 @@ class ReturnBalanceTest {
         ledger.restartAll();
         assertThat(ledger.getFunds(ownerKey)).isEqualTo(funds);
         new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    @Test
+    void repeatedCollectionNoteAndReclaimGetTheirFirstDecisions() {
+        long height = ledger.submit(new Operation.RegisterReversalKey(ownerKey.getPublicKey()), merchantKey)
+                .height();
+        ledger.awaitConfirmed(height);
+        OwnedLock expiring = ledger.fundLocks(List.of(ownerKey), 1, ledger.getSealedHeight() + 6)
+                .getFirst();
+        List<SignedOperation> operations = Stream.of(
+                        new Operation.CollectReturns(0, lock.id()),
+                        new Operation.AddNote(merchantKey.getPublicKey(), Hash.ZERO, "text"),
+                        new Operation.Reclaim(0, expiring.id()))
+                .map(operation -> ledger.client.signOperation(operation, ownerKey))
+                .toList();
+        List<Decision> decisions = operations.stream().map(ledger::submit).toList();
+        assertThat(decisions).extracting(Decision::outcome).containsOnly(Outcome.APPLIED);
+
+        ledger.awaitConfirmed(decisions.getLast().height() + 1);
+        ledger.restartAll();
+
+        assertThat(operations.stream().map(ledger::submit)).containsExactlyElementsOf(decisions);
     }
 
     @ParameterizedTest

@@ -74,9 +74,10 @@ final class OperationRunner {
     Decision run(SignedOperation signed) {
         PublicKey signer = signed.signer();
         return switch (signed.operation()) {
-            // These three are idempotent by their subject, so their IDs need no record.
-            case Operation.Reclaim reclaim -> queueReclaim(signer, reclaim);
-            case Operation.CollectReturns collection -> batch.decide(collectReturns(signer, collection));
+            case Operation.Reclaim reclaim -> runIdempotent(signed, () -> queueReclaim(signer, reclaim));
+            case Operation.CollectReturns collection ->
+                runIdempotent(signed, () -> batch.decide(collectReturns(signer, collection)));
+            // The spend's annotation has the first decision.
             case Operation.Reverse reverse -> reversals.reverse(signer, reverse.spend());
             // A refused debit is recorded, or anyone could replay it once the account has the funds.
             case Operation.Transfer transfer ->
@@ -88,7 +89,7 @@ final class OperationRunner {
             case Operation.MoveReturns move ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> moveReturns(signed, move));
             case Operation.Refund refund -> runRefund(signed, refund, 0);
-            case Operation.AddNote note -> batch.decide(notes.addNote(signer, note));
+            case Operation.AddNote note -> runIdempotent(signed, () -> batch.decide(notes.addNote(signer, note)));
             case Operation.RegisterReversalKey registration ->
                 runOnce(signed, /* recordsRefusal= */ false, () -> acquirers.bindAccount(signer, registration));
             case Operation.RevokeReversalKey revocation ->
@@ -156,6 +157,19 @@ final class OperationRunner {
             }
         }
         return decision;
+    }
+
+    /** Runs an {@code action} that is idempotent by its subject. The record of its ID only keeps the decision of a repetition the same. */
+    private Decision runIdempotent(SignedOperation signed, Supplier<Decision> action) {
+        if (!batch.isVersion4()) {
+            return action.get();
+        }
+        Decision first = historyIndex.find(HistoryIndex.Kind.OPERATION, signed.id(), Decision::readFrom);
+        Decision decision = action.get();
+        if (first == null && !decision.outcome().isRefusal()) {
+            historyIndex.put(HistoryIndex.Kind.OPERATION, signed.id(), encodeRecord(decision, signed.nonce()));
+        }
+        return first == null ? decision : first;
     }
 
     private static Encodable encodeRecord(Decision decision, long nonce) {
