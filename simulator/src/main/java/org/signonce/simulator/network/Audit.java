@@ -1,10 +1,13 @@
 package org.signonce.simulator.network;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.wallet.Balance;
@@ -42,7 +45,8 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
                     SETTLEMENT_TIMEOUT, () -> describeLedgerMismatch(key, initialFunds.getOrDefault(key, 0L)));
         }
         for (Shopper shopper : shoppers) {
-            testbed.awaitMatch(SETTLEMENT_TIMEOUT, () -> describeWalletMismatch(shopper));
+            Set<Hash> initialLockIds = listLockIds(shopper.listBalances());
+            testbed.awaitMatch(SETTLEMENT_TIMEOUT, () -> describeWalletMismatch(shopper, initialLockIds));
         }
     }
 
@@ -110,10 +114,13 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
     }
 
     /** Requires that each device shows every coin, and can use all coins except those that may be stranded. */
-    private @Nullable String describeWalletMismatch(Shopper shopper) {
+    private @Nullable String describeWalletMismatch(Shopper shopper, Set<Hash> initialLockIds) {
         long funds = blockingLedger.sumFunds(shopper.getKey());
-        long allowedAmount = Math.min(getStrandingAllowance(shopper), countBlockedCoins(shopper));
+        long allowance = getStrandingAllowance(shopper);
+        long blockedAmount = countBlockedCoins(shopper);
         List<Balance> balances = shopper.listBalances();
+        long allowedAmount =
+                awaitsOnlyLaterLocks(balances, initialLockIds) ? blockedAmount : Math.min(allowance, blockedAmount);
         shopper.refreshWallets();
         long strandedAmount = 0;
         for (Balance balance : balances) {
@@ -131,6 +138,24 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
         }
         testbed.counters.add("stranded_coins", strandedAmount);
         return null;
+    }
+
+    /**
+     * Colluders without whom there is no quorum can refuse every renewal, so some lock may always await its fallback time. Returns
+     * whether that is so, every coin of {@code initialLockIds} has come back, and no coin waits for anything else.
+     */
+    private boolean awaitsOnlyLaterLocks(List<Balance> balances, Set<Hash> initialLockIds) {
+        return !testbed.scenario.operators().hasHonestQuorum(0)
+                && !initialLockIds.isEmpty()
+                && Collections.disjoint(listLockIds(balances), initialLockIds)
+                && balances.stream().allMatch(balance -> balance.pending() + balance.unsettled() == 0);
+    }
+
+    private static Set<Hash> listLockIds(List<Balance> balances) {
+        return balances.stream()
+                .flatMap(balance -> balance.locks().stream())
+                .map(Balance.LockSummary::lockId)
+                .collect(Collectors.toSet());
     }
 
     /** Returns how many unspent coins of {@code shopper} no release can return. */

@@ -1,0 +1,8 @@
+# The simulation's audit expected renewals that colluders refused
+
+**Found by** seed 7340804 of the whole-network simulation, as `NO_STRANDED_COINS`.
+
+**Cause.** The check was wrong. Three of five operators colluded at a threshold of four, and no renewal succeeded. Each lock returned at its fallback time, and the wallet locked the coins again.
+The locks were staggered, so the audit never saw the moment that it required, at which no coin waits.
+
+**Fix.** Without an honest quorum, the audit also passes once every lock from its start is closed, the wallet shows every coin, and the only wait is for the fallback time of a later lock.
