@@ -12,4 +12,6 @@ a majority of each group knows of no other. Otherwise the lookup fails with the 
 **Cost.** Such a lookup makes one call to each gateway. It fails after at most 2 s while any group of the acquirer lacks a majority; a lookup by spend ID does not. Gateways that are not upgraded cannot be asked, and count as knowing of none
 unless another member of their group knows one.
 
-**Tests.** The three lookup tests of `AcceptedRetryTest`.
+That outage cannot be avoided: a silent group that has accepted a further spend looks like one that has not.
+
+**Tests.** The lookup tests of `AcceptedRetryTest`.

@@ -293,6 +293,42 @@ class AcceptedRetryTest {
     }
 
     @Test
+    void voidedSpendIsFoundByItsPaymentIdWhileAnotherGroupIsDown() {
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
+        fixture.runBatches(2);
+        fixture.gatewayMachines.subList(OTHER_GROUP, OTHER_GROUP + 3).forEach(machine -> machine.kill());
+
+        CallResult<Spend> result = fixture.simulation.await(callback -> fixture.client.findPayment(
+                fixture.getGateway(0),
+                new PaymentLookup(fixture.terminal, payment.spend().paymentId()),
+                GatewayFixture.LONG_TIMEOUT,
+                callback));
+
+        expectFailure(
+                "a reversed tap is not found by its payment ID while a gateway group lacks a majority",
+                () -> assertThat(result).isEqualTo(new CallResult.Success<>(payment.spend())));
+    }
+
+    @Test
+    void voidedTapReturnsWhileTheGroupThatReversedItIsDown() {
+        fixture.setBehavior(Behavior.UNAVAILABLE, 0, 1, 2, 3, 4);
+        assertThat(fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment))
+                        .isReversed())
+                .isTrue();
+        fixture.gatewayMachines.subList(0, 3).forEach(machine -> machine.kill());
+        fixture.setBehavior(Behavior.HONEST, 0, 1, 2, 3, 4);
+        fixture.runBatches(10);
+
+        long balance = fixture.getBalance(payer.key);
+        expectFailure(
+                "only the group that has answered a reversal stores its completion",
+                () -> assertThat(balance).isEqualTo(PRICE));
+        IntStream.range(0, 3).forEach(fixture::startGateway);
+        fixture.runBatches(6);
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+
+    @Test
     void lookupSelectsAVoidedSpendOnlyIfNoGroupCanHaveAcceptedAnother() {
         Supplier<CallResult<Spend>> findPayment = () -> fixture.simulation.await(callback -> fixture.client.findPayment(
                 fixture.getGateway(0),
