@@ -1,7 +1,11 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.terminal.Tap;
@@ -10,6 +14,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.Message;
 
 /** The money of a failed tap returns although its reversal is delayed and the wallet goes on paying meanwhile. */
@@ -63,6 +68,38 @@ class FailedTapTest {
         shop.simulation.getNetwork().heal();
         shop.runBatches(6);
         assertEveryUnpaidCoinIsSpendable();
+    }
+
+    @Test
+    void tapThatADeadGroupHasVoidedReturnsOnlyThroughItsWallet() {
+        Shop twoGroups = Shop.createWithGatewayGroups(2);
+        Shop.Device payer = twoGroups.createWallet(Shop.MANUAL).fundLocks(1_000);
+        List<Endpoint> voiders = new ArrayList<>();
+        twoGroups.simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && message.hasMethod(GatewayMethods.REVERSE_PAYMENTS)) {
+                voiders.add(message.destination());
+            }
+        });
+        twoGroups.isolate("operator-0", "operator-1");
+        Tap tap = twoGroups.beginTap(100);
+        assertThat(twoGroups
+                        .submit(tap, twoGroups.await(payer.wallet.pay(tap.getInvoice())))
+                        .isAccepted())
+                .isFalse();
+        twoGroups.simulation.runUntil(() -> twoGroups.terminal.getPendingReversalCount() == 0, Duration.ofSeconds(10));
+        twoGroups.testbed.directory.gatewayGroups().stream()
+                .filter(group -> group.members().contains(voiders.getLast()))
+                .flatMap(group -> group.members().stream())
+                .forEach(gateway -> twoGroups.testbed.getMachine(gateway).pause());
+        twoGroups.simulation.getNetwork().heal();
+        twoGroups.runBatches(20);
+
+        long unsettledAmount = twoGroups.await(payer.wallet.refresh()).unsettled();
+
+        expectFailure(
+                "only the group that took a reversal completes it",
+                () -> assertThat(unsettledAmount).isZero());
+        assertThat(payer.synchronizeRepeatedly(12, 1_000).unsettled()).isZero();
     }
 
     @Test

@@ -183,6 +183,23 @@ final class Shop {
                         1));
     }
 
+    static Shop createWithGatewayGroups(int groupCount) {
+        return new Shop(
+                1,
+                new NetworkScenario(
+                        new NetworkScenario.Operators(3, 4, 1, 0, NetworkScenario.Behavior.HONEST),
+                        new NetworkScenario.Settings(
+                                groupCount,
+                                2,
+                                1,
+                                LONG_LIFETIME_MILLIS,
+                                NetworkScenario.ACCEPT_MARGIN_MILLIS,
+                                false,
+                                true),
+                        List.of(),
+                        1));
+    }
+
     /** Has exactly these operators record {@code payment}, as after a tap whose other requests were lost. */
     void recordAt(Payment payment, int... operatorIndexes) {
         for (int index : operatorIndexes) {

@@ -33,20 +33,7 @@ class WalletRecoveryTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void releasesCoinsThroughTheOnlyGatewayThatAnswers(int groupCount) {
-        Shop shop = new Shop(
-                1,
-                new NetworkScenario(
-                        new NetworkScenario.Operators(3, 4, 1, 0, NetworkScenario.Behavior.HONEST),
-                        new NetworkScenario.Settings(
-                                groupCount,
-                                2,
-                                1,
-                                Shop.LONG_LIFETIME_MILLIS,
-                                NetworkScenario.ACCEPT_MARGIN_MILLIS,
-                                false,
-                                true),
-                        List.of(),
-                        1));
+        Shop shop = Shop.createWithGatewayGroups(groupCount);
         for (var group : shop.testbed.directory.gatewayGroups()) {
             for (var gateway : group.members()) {
                 Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
