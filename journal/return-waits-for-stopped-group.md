@@ -6,4 +6,4 @@
 
 **Still open.** No fix was tried. Another group would need a stored copy before the answer, which a group that must work alone cannot wait for, or the ledger would have to keep the owner's signature.
 
-**Test.** `AcceptedRetryTest.voidedTapReturnsWhileTheGroupThatReversedItIsDown`, expected to fail.
+**Test.** `AcceptedRetryTest.voidedTapReturnsWhileTheGroupThatReversedItIsDown`, expected to fail. `FailedTapTest` also shows that a wallet which is online has the coins released through the other group.
