@@ -117,7 +117,7 @@ record RaftLogScrubber(RaftServer.Division division) {
         }
         // Ratis's reader sees the page cache, so it cannot confirm damage under an intact page.
         if (!startsWith(Files.readAllBytes(segment), expected)
-                && countReadableEntries(segment) > Math.max(0, lastIndex - startIndex)) {
+                && countReadableEntries(segment, division.getRaftServer()) > Math.max(0, lastIndex - startIndex)) {
             return false;
         }
         Files.write(segment, expected.toByteArray(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
@@ -129,7 +129,7 @@ record RaftLogScrubber(RaftServer.Division division) {
     }
 
     /** Ratis's own reader confirms the damage, so that an intact segment in another encoding is never overwritten. */
-    private int countReadableEntries(Path segment) throws IOException {
+    static int countReadableEntries(Path segment, RaftServer server) throws IOException {
         LogSegmentPath path = LogSegmentPath.matchLogSegment(segment);
         if (path == null) {
             throw new NoSuchFileException(segment.toString());
@@ -137,7 +137,7 @@ record RaftLogScrubber(RaftServer.Division division) {
         return LogSegment.readSegmentFile(
                 segment.toFile(),
                 path.getStartEnd(),
-                Log.Appender.bufferByteLimit(division.getRaftServer().getProperties()),
+                Log.Appender.bufferByteLimit(server.getProperties()),
                 Log.CorruptionPolicy.WARN_AND_RETURN,
                 null,
                 null);

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -18,6 +20,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -31,6 +34,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
+import org.signonce.runtime.config.AtomicFiles;
 
 /**
  * A replicated compare-and-set register. Every log entry is a {@link Value}, which is stored if its version follows the
@@ -85,6 +89,8 @@ final class RegisterStateMachine extends BaseStateMachine {
         }
     }
 
+    private static final Pattern OPEN_SEGMENT_NAME = Pattern.compile("log_inprogress_(\\d+)");
+
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final RaftDirectory directory;
     private final AcknowledgedIndex acknowledged;
@@ -114,8 +120,28 @@ final class RegisterStateMachine extends BaseStateMachine {
                             storage.init(raftStorage);
                             directory.syncAll();
                             loadSnapshot();
+                            deleteOutdatedOpenSegment(server, raftStorage);
                         },
                         IOException.class);
+    }
+
+    /**
+     * A crash during the installation of a snapshot can leave an open segment that ends before it. Ratis, which opens its log next,
+     * purges only closed segments, and would fail every append for the gap.
+     */
+    private void deleteOutdatedOpenSegment(RaftServer server, RaftStorage raftStorage) throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+        if (snapshot == null) {
+            return;
+        }
+        for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(raftStorage)) {
+            Matcher name = OPEN_SEGMENT_NAME.matcher(segment.getPath().toFile().getName());
+            if (name.matches()
+                    && Long.parseLong(name.group(1)) + RaftLogScrubber.countReadableEntries(segment.getPath(), server)
+                            <= snapshot.getIndex()) {
+                AtomicFiles.deleteFile(segment.getPath());
+            }
+        }
     }
 
     /** Ratis calls this before it replaces the snapshots with one from the leader, which it has not synced. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -15,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -340,6 +342,41 @@ class RaftRegisterTest {
 
         waitUntil(() -> environment.isStopped() || !register.listVoters().isEmpty());
         assertThat(register.listVoters()).hasSize(4);
+    }
+
+    /** Ratis stores the leader's snapshot before it closes the open segment, which ends at index 1. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void appendsAfterACrashDuringTheInstallationOfASnapshot(int snapshotIndex) throws Exception {
+        startFollower();
+        LogEntryProto first = createEntry(1, 0, encodeValue(1));
+        appendUntilAnswered(createAppend(1, null, -1, first));
+        appendUntilAnswered(createAppend(2, first, -1, createEntry(2, 1, encodeValue(2))));
+        stopFollower();
+        byte[] value = encodeValue(6).toByteArray();
+        var checksum = new CRC32C();
+        checksum.update(value);
+        Files.write(
+                dataDirectory.resolve("shard-map/%s/sm/snapshot.2_%d".formatted(GROUP_ID, snapshotIndex)),
+                ByteBuffer.allocate(value.length + Integer.BYTES)
+                        .put(value)
+                        .putInt((int) checksum.getValue())
+                        .array());
+        LogEntryProto previous = createEntry(2, snapshotIndex, encodeValue(6));
+        LogEntryProto next = createEntry(3, snapshotIndex + 1, encodeValue(7));
+
+        startFollower();
+        waitUntil(() -> !register.listVoters().isEmpty());
+
+        assertThat(sendAppend(createAppend(3, previous, -1, next))
+                        .get()
+                        .getOrThrow()
+                        .getResult())
+                .isEqualTo(AppendResult.SUCCESS);
+        stopFollower();
+        startFollower();
+        appendUntilAnswered(createAppend(3, next, next.getIndex()));
+        waitUntil(() -> appliedVersion.get() == 7);
     }
 
     @Test
