@@ -29,6 +29,9 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
     /** Covers a lock that is stranded just after its creation, or a withheld certificate and its claim window. */
     static final Duration SETTLEMENT_TIMEOUT = Duration.ofMinutes(4);
 
+    /** Until then, {@link #awaitsOnlyLaterLocks} does not apply. */
+    private static final Duration WAIVER_DELAY = SETTLEMENT_TIMEOUT.minusMinutes(1);
+
     void checkFunds(List<Merchant> merchants, List<Shopper> shoppers, CheaterWallet cheater) {
         awaitClaimPayments(cheater);
         List<Sale> sales =
@@ -46,7 +49,9 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
         }
         for (Shopper shopper : shoppers) {
             Set<Hash> initialLockIds = listLockIds(shopper.listBalances());
-            testbed.awaitMatch(SETTLEMENT_TIMEOUT, () -> describeWalletMismatch(shopper, initialLockIds));
+            long waiverStartNanos = testbed.simulation.getNowNanos() + WAIVER_DELAY.toNanos();
+            testbed.awaitMatch(
+                    SETTLEMENT_TIMEOUT, () -> describeWalletMismatch(shopper, initialLockIds, waiverStartNanos));
         }
     }
 
@@ -114,13 +119,15 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
     }
 
     /** Requires that each device shows every coin, and can use all coins except those that may be stranded. */
-    private @Nullable String describeWalletMismatch(Shopper shopper, Set<Hash> initialLockIds) {
+    private @Nullable String describeWalletMismatch(Shopper shopper, Set<Hash> initialLockIds, long waiverStartNanos) {
         long funds = blockingLedger.sumFunds(shopper.getKey());
         long allowance = getStrandingAllowance(shopper);
         long blockedAmount = countBlockedCoins(shopper);
         List<Balance> balances = shopper.listBalances();
         long allowedAmount =
-                awaitsOnlyLaterLocks(balances, initialLockIds) ? blockedAmount : Math.min(allowance, blockedAmount);
+                testbed.simulation.getNowNanos() >= waiverStartNanos && awaitsOnlyLaterLocks(balances, initialLockIds)
+                        ? blockedAmount
+                        : Math.min(allowance, blockedAmount);
         shopper.refreshWallets();
         long strandedAmount = 0;
         for (Balance balance : balances) {
@@ -142,13 +149,16 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
 
     /**
      * Colluders without whom there is no quorum can refuse every renewal, so some lock may always await its fallback time. Returns
-     * whether that is so, every coin of {@code initialLockIds} has come back, and no coin waits for anything else.
+     * whether that is so, every coin of {@code initialLockIds} has come back, no coin waits for anything else, and at most 1% of the coins wait.
      */
     private boolean awaitsOnlyLaterLocks(List<Balance> balances, Set<Hash> initialLockIds) {
         return !testbed.scenario.operators().hasHonestQuorum(0)
+                && testbed.scenario.settings().lockLifetimeMillis() < NetworkScenario.LONG_LOCK_LIFETIME_MILLIS
                 && !initialLockIds.isEmpty()
                 && Collections.disjoint(listLockIds(balances), initialLockIds)
-                && balances.stream().allMatch(balance -> balance.pending() + balance.unsettled() == 0);
+                && balances.stream()
+                        .allMatch(balance -> balance.pending() + balance.unsettled() == 0
+                                && 100 * balance.awaitingReclaim() <= balance.spendable());
     }
 
     private static Set<Hash> listLockIds(List<Balance> balances) {

@@ -265,8 +265,13 @@ final class RaftRegister {
                 : new UnusableDataException("empty the data directory and run 'signonce init'", failure);
     }
 
+    /** Repairs the files once, and passes the number of damaged ones to {@code callback}. */
+    void runScrub(Consumer<CallResult<Integer>> callback) {
+        runOnPool(peer -> CompletableFuture.completedFuture(repairFiles(peer)), callback);
+    }
+
     private void scrubFiles() {
-        runOnPool(peer -> CompletableFuture.completedFuture(repairFiles(peer)), result -> {
+        runScrub(result -> {
             if (result instanceof CallResult.Success<Integer>(Integer damagedCount) && damagedCount > 0) {
                 StorageScrubber.getDamageCounter(environment.getMetrics()).add(damagedCount);
                 LOGGER.error("{} files in {} were damaged", damagedCount, directory.root());

@@ -226,7 +226,7 @@ class RaftRegisterTest {
     /** A segment is empty from its creation until its first write. */
     @Test
     void scrubKeepsAnEmptyOpenSegment() throws Exception {
-        commitFirstEntry();
+        commitEntryAndAwaitScrub();
         Path emptySegment = Files.createFile(getFirstSegment().resolveSibling("log_inprogress_100"));
 
         Counter damageCounter = StorageScrubber.getDamageCounter(environment.getMetrics());
@@ -240,7 +240,7 @@ class RaftRegisterTest {
 
     @Test
     void repairsACommittedEntryOfItsLastSegment() throws Exception {
-        byte[] content = commitFirstEntry();
+        byte[] content = commitEntryAndAwaitScrub();
 
         damageFirstEntry();
         waitUntil(
@@ -251,7 +251,7 @@ class RaftRegisterTest {
 
     @Test
     void refusesToStartWithoutACommittedEntryOfItsLastSegment() throws Exception {
-        commitFirstEntry();
+        commitEntryAndAwaitScrub();
         stopFollower();
 
         damageFirstEntry();
@@ -381,7 +381,7 @@ class RaftRegisterTest {
 
     @Test
     void refusesToStartWithATruncatedTermFile() throws Exception {
-        commitFirstEntry();
+        commitEntryAndAwaitScrub();
         stopFollower();
         Files.write(getFirstSegment().resolveSibling("raft-meta"), new byte[0]);
 
@@ -441,12 +441,15 @@ class RaftRegisterTest {
     }
 
     /** Returns the content of the only segment. */
-    private byte[] commitFirstEntry() throws Exception {
+    private byte[] commitEntryAndAwaitScrub() throws Exception {
         startFollower();
         LogEntryProto entry = createEntry(1, 0, encodeValue(1));
         appendUntilAnswered(createAppend(1, null, -1, entry));
         appendUntilAnswered(createAppend(1, entry, 0));
         waitUntil(() -> appliedVersion.get() == 1);
+        assertThat(environment.submit(register::runScrub).get().getOrThrow()).isZero();
+        assertThat(StorageScrubber.getDamageCounter(environment.getMetrics()).getValue())
+                .isZero();
         return Files.readAllBytes(getFirstSegment());
     }
 
