@@ -5,4 +5,5 @@
 **Cause.** The check was wrong. Three of five operators colluded at a threshold of four, and no renewal succeeded. Each lock returned at its fallback time, and the wallet locked the coins again.
 The locks were staggered, so the audit never saw the moment that it required, at which no coin waits.
 
-**Fix.** With short locks and without an honest quorum, the audit also passes in the last of its four minutes, once every lock from its start is closed, the wallet shows every coin, and the only wait is for the fallback time of a later lock, by at most 1% of the coins.
+**Tried and undone.** A waiver passed the audit without an honest quorum once every initial lock was closed, and at most 1% of the coins waited. An independent tester (a model) confirmed the cause, and showed that
+the waiver would also excuse a small later lock that is never reclaimed. The audit keeps its strict form, which can fail such a seed wrongly. Other changes have altered this seed's run, and it passes. A sound waiver would compare each lock's fallback time with ledger time, instead of limiting the share of the coins.

@@ -1,13 +1,10 @@
 package org.signonce.simulator.network;
 
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.wallet.Balance;
@@ -29,9 +26,6 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
     /** Covers a lock that is stranded just after its creation, or a withheld certificate and its claim window. */
     static final Duration SETTLEMENT_TIMEOUT = Duration.ofMinutes(4);
 
-    /** Until then, {@link #awaitsOnlyLaterLocks} does not apply. */
-    private static final Duration WAIVER_DELAY = SETTLEMENT_TIMEOUT.minusMinutes(1);
-
     void checkFunds(List<Merchant> merchants, List<Shopper> shoppers, CheaterWallet cheater) {
         awaitClaimPayments(cheater);
         List<Sale> sales =
@@ -48,10 +42,7 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
                     SETTLEMENT_TIMEOUT, () -> describeLedgerMismatch(key, initialFunds.getOrDefault(key, 0L)));
         }
         for (Shopper shopper : shoppers) {
-            Set<Hash> initialLockIds = listLockIds(shopper.listBalances());
-            long waiverStartNanos = testbed.simulation.getNowNanos() + WAIVER_DELAY.toNanos();
-            testbed.awaitMatch(
-                    SETTLEMENT_TIMEOUT, () -> describeWalletMismatch(shopper, initialLockIds, waiverStartNanos));
+            testbed.awaitMatch(SETTLEMENT_TIMEOUT, () -> describeWalletMismatch(shopper));
         }
     }
 
@@ -119,15 +110,10 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
     }
 
     /** Requires that each device shows every coin, and can use all coins except those that may be stranded. */
-    private @Nullable String describeWalletMismatch(Shopper shopper, Set<Hash> initialLockIds, long waiverStartNanos) {
+    private @Nullable String describeWalletMismatch(Shopper shopper) {
         long funds = blockingLedger.sumFunds(shopper.getKey());
-        long allowance = getStrandingAllowance(shopper);
-        long blockedAmount = countBlockedCoins(shopper);
+        long allowedAmount = Math.min(getStrandingAllowance(shopper), countBlockedCoins(shopper));
         List<Balance> balances = shopper.listBalances();
-        long allowedAmount =
-                testbed.simulation.getNowNanos() >= waiverStartNanos && awaitsOnlyLaterLocks(balances, initialLockIds)
-                        ? blockedAmount
-                        : Math.min(allowance, blockedAmount);
         shopper.refreshWallets();
         long strandedAmount = 0;
         for (Balance balance : balances) {
@@ -145,27 +131,6 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
         }
         testbed.counters.add("stranded_coins", strandedAmount);
         return null;
-    }
-
-    /**
-     * Colluders without whom there is no quorum can refuse every renewal, so some lock may always await its fallback time. Returns
-     * whether that is so, every coin of {@code initialLockIds} has come back, no coin waits for anything else, and at most 1% of the coins wait.
-     */
-    private boolean awaitsOnlyLaterLocks(List<Balance> balances, Set<Hash> initialLockIds) {
-        return !testbed.scenario.operators().hasHonestQuorum(0)
-                && testbed.scenario.settings().lockLifetimeMillis() < NetworkScenario.LONG_LOCK_LIFETIME_MILLIS
-                && !initialLockIds.isEmpty()
-                && Collections.disjoint(listLockIds(balances), initialLockIds)
-                && balances.stream()
-                        .allMatch(balance -> balance.pending() + balance.unsettled() == 0
-                                && 100 * balance.awaitingReclaim() <= balance.spendable());
-    }
-
-    private static Set<Hash> listLockIds(List<Balance> balances) {
-        return balances.stream()
-                .flatMap(balance -> balance.locks().stream())
-                .map(Balance.LockSummary::lockId)
-                .collect(Collectors.toSet());
     }
 
     /** Returns how many unspent coins of {@code shopper} no release can return. */
