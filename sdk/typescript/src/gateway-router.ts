@@ -46,6 +46,8 @@ export class GatewayRouter {
   readonly #links: Link[];
   /** Spreads clients evenly where more than `KEPT_GATEWAYS` are near. */
   readonly #selectionOffset = Math.random();
+  /** By the list of a retry loop's failed gateways, when it was last empty. */
+  readonly #startMillisByLoop = new WeakMap<Endpoint[], number>();
   #preferredLinks: Link[] = [];
   #otherLinks: Link[] = [];
   #lastUseMillis = performance.now();
@@ -102,9 +104,14 @@ export class GatewayRouter {
     const links = this.#listEligibleLinks();
     if (links.every(({ endpoint }) => failed.includes(endpoint))) {
       failed.length = 0;
-      // Only payments report failures, so a probe has to show whether the kept gateways are the cause.
-      for (const link of links.slice(0, KEPT_GATEWAYS)) void this.#checkLink(link);
+      // Only payments report failures. A gateway that has answered one meanwhile is overloaded, and probes would add to that.
+      const keptLinks = links.slice(0, KEPT_GATEWAYS);
+      const startMillis = this.#startMillisByLoop.get(failed) ?? performance.now();
+      if (keptLinks.every(({ lastAnswerMillis }) => lastAnswerMillis <= startMillis)) {
+        for (const link of keptLinks) void this.#checkLink(link);
+      }
     }
+    if (failed.length === 0) this.#startMillisByLoop.set(failed, performance.now());
     return this.selectGateway(subject, failed) as Endpoint;
   }
 

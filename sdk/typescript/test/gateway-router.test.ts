@@ -120,3 +120,17 @@ test("a retry loop without payments leaves three dead gateways", async (context)
 
   assert.ok(!errorsByPort.has(router.selectNextGateway(subject, failed).port));
 });
+
+test("a retry loop probes no gateway while one answers payments", async (context) => {
+  const { router, openPorts, advanceClock } = await connectToThreeSites(context, 3);
+  const subject = { committeeId: 0, owner: "0".repeat(64) };
+  const failed: Endpoint[] = [];
+  for (let index = 0; index < 3; index++) failed.push(router.selectNextGateway(subject, failed));
+  advanceClock(1);
+  router.recordAnswer(failed[0] as Endpoint);
+  openPorts.clear();
+
+  router.selectNextGateway(subject, failed);
+
+  assert.equal(openPorts.size, 0);
+});

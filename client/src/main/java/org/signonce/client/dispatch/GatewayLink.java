@@ -103,6 +103,10 @@ final class GatewayLink {
         scheduleRecovery(Duration.ZERO);
     }
 
+    boolean hasAnsweredSince(long sinceMillis) {
+        return lastAnswerMillis >= sinceMillis;
+    }
+
     /** Updates the state and the round trip. A gateway that is not ready is probed again until it is. */
     void probeGateway(Runnable onFinished) {
         long startMillis = environment.getMonotonicMillis();

@@ -111,6 +111,11 @@ public final class GatewayRouter {
         listKeptLinks().forEach(GatewayLink::scheduleProbe);
     }
 
+    /** Returns whether a kept gateway has answered a payment or a probe since {@code sinceMillis}. */
+    public boolean hasAnswerSince(long sinceMillis) {
+        return listKeptLinks().stream().anyMatch(link -> link.hasAnsweredSince(sinceMillis));
+    }
+
     /** Returns whether the kept gateways have failed, so that further ones are selected. */
     public boolean usesFurtherGateways() {
         return countEligibleLinks() > KEPT_GATEWAYS;

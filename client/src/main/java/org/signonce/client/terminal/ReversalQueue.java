@@ -55,6 +55,7 @@ final class ReversalQueue {
     /** The gateways that have failed a round since the queue was last empty. */
     private final List<Endpoint> failedGateways = new ArrayList<>();
 
+    private long firstFailureMillis;
     private int inFlightCount;
     private int receiptCount;
     private boolean hasRoundFailed;
@@ -141,7 +142,8 @@ final class ReversalQueue {
             return gateway;
         }
         clearFailures();
-        if (hasRoundFailed) {
+        // A gateway that has answered meanwhile is overloaded, and probes would add to that.
+        if (hasRoundFailed && !router.hasAnswerSince(firstFailureMillis)) {
             router.probeKeptGateways();
         }
         return selectGateway(partitionKey);
@@ -166,6 +168,7 @@ final class ReversalQueue {
         if (--inFlightCount == 0) {
             // A gateway that refuses only the excess of a round is making progress.
             if (hasRoundFailed || receiptCount == 0) {
+                firstFailureMillis = failedGateways.isEmpty() ? environment.getMonotonicMillis() : firstFailureMillis;
                 failedGateways.add(gateway);
             }
             finishRound();
