@@ -15,7 +15,10 @@
 | Before | 0.03 | 0.20 | 0.34 | 0.50 | 0.74 |
 | A prototype of the fix, the worst of four seeds | 0.38 | 0.85 | 1 | 1 | |
 
-**Cost.** After a stall, reversals are up to 2.5 s later [while payments fail](pause-delayed-reversals.md), at most once in 12.5 s. The fix was not measured on real processes at capacity.
+**Cost.** After a stall, reversals are up to 2.5 s later [while payments fail](pause-delayed-reversals.md), at most once in 12.5 s.
+
+One run of `recovery/gateway-pause.json` at 20,000/s with seed 904417, on 32 cores of which the host took 11%, accepted 14% in the first second after the pause, 92% in the second, and all taps later.
+It failed the checker: 5 of 58,574 failed taps returned one batch late. Three runs of 0.3.0 (seeds 572779, 102899 and 72829) reached 23 to 32% and then 99.5% on a VM with AVX-512, and their checker excused late returns after an overload.
 
 **Tests.** `FlowControlTest`, `PaymentDispatcherTest` and `terminal.test.ts`.
 
