@@ -86,7 +86,8 @@ public final class LedgerNode implements Node {
                         Command.Genesis.of(directory, findPartition(directory, self))
                                 .encode(),
                         new Command.ScheduleRules(2, 1).encode(),
-                        new Command.ScheduleRules(3, 1).encode()),
+                        new Command.ScheduleRules(3, 1).encode(),
+                        new Command.ScheduleRules(5, 1).encode()),
                 onDurable);
     }
 

@@ -270,7 +270,7 @@ class ActivationTest {
 
     private void awaitNewestRules() {
         ledger.awaitConfirmed(ledger.getSealedHeight() + 6);
-        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(4);
+        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(5);
     }
 
     private void loadDisks(long seed, boolean hasSnapshots) throws IOException {

@@ -9,7 +9,8 @@ import org.signonce.runtime.rpc.Network;
 
 /** Makes a node look like the previous release to its peers and clients. */
 final class ReleasedMethods {
-    private static final Set<Integer> ADDED_METHOD_IDS = Set.of(333, 334, 346, 347, 388, 387, 393, 394, 395, 396, 397);
+    private static final Set<Integer> ADDED_METHOD_IDS =
+            Set.of(333, 334, 346, 347, 365, 388, 387, 393, 394, 395, 396, 397);
 
     private ReleasedMethods() {}
 

@@ -43,7 +43,7 @@ public final class BatchCoordinator {
     private final NetworkParameters parameters;
     private final Histogram sealDuration;
 
-    /** The partitions that answered the newest probe for rules version 3. */
+    /** The partitions that answered the newest probe for rules version 5. */
     private final Set<Integer> upgradedPartitions = new HashSet<>();
 
     private boolean areRulesAnnounced;
@@ -76,7 +76,7 @@ public final class BatchCoordinator {
 
     /** Tells all partitions about a seal that is committed here, and schedules the next batch. */
     private void announceSeal(BatchMethods.Seal seal) {
-        if (getRulesHeight(3) == 0) {
+        if (getRulesHeight(5) == 0) {
             probePartitions();
         }
         long height = seal.height() + 1;
@@ -100,7 +100,7 @@ public final class BatchCoordinator {
                         .getNetwork()
                         .call(
                                 routing.getPrimary(index),
-                                BatchMethods.SCHEDULE_RULES_3,
+                                BatchMethods.SCHEDULE_RULES_5,
                                 0L,
                                 BatchMethods.CALL_TIMEOUT,
                                 result -> {
@@ -112,7 +112,8 @@ public final class BatchCoordinator {
 
     /** Runs batch {@code height} once every partition has logged the height of each scheduled rules version. */
     private void announceRules(long height) {
-        for (int version = 2; version <= 3; version++) {
+        // Each partition starts version 4 by itself.
+        for (int version : List.of(2, 3, 5)) {
             if (getRulesHeight(version) == 0 && upgradedPartitions.size() == routing.getPartitionCount()) {
                 // After a restart, some partitions may already have opened batch height + 1.
                 partition.execute(new Command.ScheduleRules(version, height + 2));
@@ -125,7 +126,8 @@ public final class BatchCoordinator {
             return;
         }
         areRulesAnnounced = true;
-        Runnable announceVersion3 = () -> announceVersion(3, BatchMethods.SCHEDULE_RULES_3, () -> runBatch(height));
+        Runnable announceVersion5 = () -> announceVersion(5, BatchMethods.SCHEDULE_RULES_5, () -> runBatch(height));
+        Runnable announceVersion3 = () -> announceVersion(3, BatchMethods.SCHEDULE_RULES_3, announceVersion5);
         partition.getLog().awaitCommitted(() -> announceVersion(2, BatchMethods.SCHEDULE_RULES_2, announceVersion3));
     }
 

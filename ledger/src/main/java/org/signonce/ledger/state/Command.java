@@ -58,6 +58,7 @@ public sealed interface Command extends Encodable {
             case ScheduleRules.VERSION_2_TAG -> new ScheduleRules(2, reader.readVarint());
             case ScheduleRules.VERSION_3_TAG -> new ScheduleRules(3, reader.readVarint());
             case ScheduleRules.VERSION_4_TAG -> new ScheduleRules(4, reader.readVarint());
+            case ScheduleRules.VERSION_5_TAG -> new ScheduleRules(5, reader.readVarint());
             case RegisterGenesisAcquirer.TAG ->
                 new RegisterGenesisAcquirer(
                         new Operation.RegisterAcquirer(PublicKey.readFrom(reader), PublicKey.readFrom(reader)));
@@ -304,15 +305,16 @@ public sealed interface Command extends Encodable {
         private static final int VERSION_2_TAG = 11;
         private static final int VERSION_3_TAG = 16;
         private static final int VERSION_4_TAG = 33;
+        private static final int VERSION_5_TAG = 35;
+        private static final int[] TAGS = {VERSION_2_TAG, VERSION_3_TAG, VERSION_4_TAG, VERSION_5_TAG};
 
         public ScheduleRules {
-            Arguments.requireInRange("version", version, 2, 4);
+            Arguments.requireInRange("version", version, 2, Rules.NEWEST_VERSION);
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(version == 2 ? VERSION_2_TAG : version == 3 ? VERSION_3_TAG : VERSION_4_TAG)
-                    .writeVarint(height);
+            writer.writeByte(TAGS[version - 2]).writeVarint(height);
         }
     }
 

@@ -90,6 +90,10 @@ final class OpenBatch {
         return rules.isVersion2(height);
     }
 
+    boolean isVersion5() {
+        return rules.isVersion5(height);
+    }
+
     boolean isVersion4() {
         return rules.isVersion4(height);
     }

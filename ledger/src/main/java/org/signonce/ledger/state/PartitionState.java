@@ -256,6 +256,10 @@ public final class PartitionState {
         getClosedBatch().save(writer);
         writer.write(new Command.ScheduleRules(4, data.rules().getFirstHeight(4)));
         data.acquirers().saveExtensionKeys(writer);
+        // Until version 5 is scheduled, release 0.4.0 can read the snapshot.
+        if (data.rules().getFirstHeight(5) != 0) {
+            writer.write(new Command.ScheduleRules(5, data.rules().getFirstHeight(5)));
+        }
     }
 
     /**
@@ -274,6 +278,9 @@ public final class PartitionState {
         }
         if (reader.getRemaining() > 0) {
             data.acquirers().restoreExtensionKeys(reader);
+        }
+        if (reader.getRemaining() > 0) {
+            data.rules().scheduleVersion((Command.ScheduleRules) Command.CODEC.read(reader));
         }
     }
 

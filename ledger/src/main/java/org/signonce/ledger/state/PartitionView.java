@@ -140,9 +140,7 @@ public final class PartitionView {
         RegistryReplica registry = data.registry();
         Command.SetWindows windows = data.rules().findWindows();
         return new NetworkPolicy(
-                data.batch().isVersion4()
-                        ? 4
-                        : data.batch().isVersion3() ? 3 : data.batch().isVersion2() ? 2 : 1,
+                data.rules().getVersion(data.batch().getHeight()),
                 data.rules().getFirstHeight(2),
                 registry.getPolicy().minQuorumOverlap(),
                 registry.getPolicy().minBond(),

@@ -12,6 +12,8 @@ import org.signonce.protocol.codec.ByteWriter;
  * of an earlier release replays to the batches that were signed.
  */
 public final class Rules {
+    public static final int NEWEST_VERSION = 5;
+
     /** A reserve is summed per payee and period, and a reversal window spans at most this many periods. */
     private static final int PERIODS_PER_WINDOW = 24;
 
@@ -20,17 +22,16 @@ public final class Rules {
     /** By the first batch to which they apply. They are logged, because settings and margins can change. */
     private final TreeMap<Long, Command.SetWindows> windowsByHeight = new TreeMap<>();
 
-    private long version2Height;
-    private long version3Height;
-    private long version4Height;
+    /** By version, or 0 while it is not scheduled. */
+    private final long[] firstHeights = new long[NEWEST_VERSION + 1];
 
     Rules(long batchIntervalMillis) {
         this.batchIntervalMillis = batchIntervalMillis;
     }
 
-    /** Returns the first batch under {@code version}, which is 2 to 4, or 0 while none is scheduled. */
+    /** Returns the first batch under {@code version}, which is at least 2, or 0 while none is scheduled. */
     public long getFirstHeight(int version) {
-        return version == 2 ? version2Height : version == 3 ? version3Height : version4Height;
+        return firstHeights[version];
     }
 
     /** Returns the newest logged windows, or null if there are none. */
@@ -38,27 +39,35 @@ public final class Rules {
         return windowsByHeight.isEmpty() ? null : windowsByHeight.lastEntry().getValue();
     }
 
+    /** Returns the version of batch {@code height}. A version applies only once all earlier ones do. */
+    public int getVersion(long height) {
+        int version = 1;
+        while (version < NEWEST_VERSION && firstHeights[version + 1] != 0 && height >= firstHeights[version + 1]) {
+            version++;
+        }
+        return version;
+    }
+
     boolean isVersion2(long height) {
-        return version2Height != 0 && height >= version2Height;
+        return getVersion(height) >= 2;
     }
 
     boolean isVersion3(long height) {
-        return version3Height != 0 && height >= version3Height;
+        return getVersion(height) >= 3;
     }
 
     /** Version 4 changes no message between partitions, so each starts it at a height of its own. */
     boolean isVersion4(long height) {
-        return isVersion3(height) && version4Height != 0 && height >= version4Height;
+        return getVersion(height) >= 4;
+    }
+
+    /** Version 5 starts at the same height in all partitions. */
+    boolean isVersion5(long height) {
+        return getVersion(height) >= 5;
     }
 
     void scheduleVersion(Command.ScheduleRules schedule) {
-        if (schedule.version() == 2) {
-            version2Height = schedule.height();
-        } else if (schedule.version() == 3) {
-            version3Height = schedule.height();
-        } else {
-            version4Height = schedule.height();
-        }
+        firstHeights[schedule.version()] = schedule.height();
     }
 
     void setWindows(long firstHeight, Command.SetWindows windows) {
@@ -85,13 +94,13 @@ public final class Rules {
     }
 
     void save(ByteWriter writer) {
-        writer.writeVarint(version2Height).writeVarint(version3Height).writeVarint(windowsByHeight.size());
+        writer.writeVarint(firstHeights[2]).writeVarint(firstHeights[3]).writeVarint(windowsByHeight.size());
         windowsByHeight.forEach((height, windows) -> writer.writeVarint(height).write(windows));
     }
 
     void restore(ByteReader reader, int rulesVersion) {
-        version2Height = reader.readVarint();
-        version3Height = rulesVersion >= 3 ? reader.readVarint() : 0;
+        firstHeights[2] = reader.readVarint();
+        firstHeights[3] = rulesVersion >= 3 ? reader.readVarint() : 0;
         SnapshotParts.readEach(
                 reader,
                 () -> windowsByHeight.put(reader.readVarint(), (Command.SetWindows) Command.CODEC.read(reader)));
