@@ -160,6 +160,27 @@
       </plugins>
     </pluginManagement>
     <plugins>
+      <!-- .mvn/jvm.config ignores unknown options, so that an older JDK starts and gets this far. -->
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <version>3.6.2</version>
+        <inherited>false</inherited>
+        <executions>
+          <execution>
+            <goals>
+              <goal>enforce</goal>
+            </goals>
+            <configuration>
+              <rules>
+                <requireJavaVersion>
+                  <version>[${maven.compiler.release},)</version>
+                  <message>signonce needs JDK ${maven.compiler.release}, but Maven runs on JDK ${java.version} in ${java.home}. Set JAVA_HOME to a JDK ${maven.compiler.release}.</message>
+                </requireJavaVersion>
+              </rules>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
