@@ -1,0 +1,25 @@
+package org.signonce.protocol.api.gateway;
+
+import org.signonce.protocol.Arguments;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.crypto.Domain;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** Selects the gateway group that decides which spend a merchant's payment ID belongs to. */
+public final class PaymentIdHome {
+    private static final Domain DOMAIN = new Domain("payment home");
+
+    private PaymentIdHome() {}
+
+    /** Returns an index among the {@code groupCount} gateway groups of the merchant's acquirer, in directory order. */
+    public static int selectGroup(NetworkId networkId, PublicKey merchant, PaymentId paymentId, int groupCount) {
+        Arguments.requirePositive("groupCount", groupCount);
+        if (groupCount == 1) {
+            return 0;
+        }
+        ByteWriter body = new ByteWriter().write(merchant).write(paymentId);
+        return (int) (((networkId.hash(DOMAIN, body).word0() >>> 32) * groupCount) >>> 32);
+    }
+}
