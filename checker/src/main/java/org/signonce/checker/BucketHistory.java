@@ -45,7 +45,7 @@ final class BucketHistory {
     final Map<Bytes32, RefundEvents> refunds = new HashMap<>();
     final AccountChecker accounts;
     final ReturnBalanceChecker returns = new ReturnBalanceChecker();
-    /** The owners that this worker's clients recorded. An exported partition may also hold other workers' owners. */
+    /** The owners that the run's clients recorded. An existing cluster also holds the owners of other runs. */
     final Set<Bytes32> recordedOwners = new HashSet<>();
 
     private final CheckContext context;

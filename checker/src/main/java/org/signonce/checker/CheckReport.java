@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The result of checking one history.
@@ -13,7 +14,7 @@ import java.util.TreeMap;
  * @param counts what the history contains, by snake_case name
  * @param settlementLagCounts the accepted honest taps, by the milliseconds from acceptance to confirmation
  * @param creditImbalances for each exported partition and each height from 1, a checksum of the credits sent minus
- *     the credits received; it sums to 0 over all partitions
+ *     the credits received; it is 0 for a batch that another worker replayed, and sums to 0 over all partitions and workers
  */
 public record CheckReport(
         List<Violation> violations,
@@ -28,10 +29,7 @@ public record CheckReport(
         Map<Long, Long> settlementLagCounts,
         Map<Integer, List<Long>> creditImbalances) {
 
-    /**
-     * Combines the reports of workers that own disjoint wallets and together exported every ledger partition, and
-     * checks that the credits between those partitions balance.
-     */
+    /** Combines the reports of all workers of one check, and checks that the credits between the partitions balance. */
     public static CheckReport merge(List<CheckReport> reports) {
         Findings findings = new Findings();
         Map<Integer, List<Long>> imbalances = new TreeMap<>();
@@ -39,8 +37,9 @@ public record CheckReport(
         long unpaidValue = 0;
         for (CheckReport report : reports) {
             findings.addReport(report);
-            imbalances.putAll(report.creditImbalances());
-            // One partition holds all claims, and several workers may have exported it.
+            report.creditImbalances()
+                    .forEach((partition, values) -> imbalances.merge(partition, values, CheckReport::sumByHeight));
+            // Every worker replays all claims.
             claimedValue = Math.max(claimedValue, report.claimedValue());
             unpaidValue = Math.max(unpaidValue, report.unpaidValue());
         }
@@ -48,5 +47,11 @@ public record CheckReport(
             LedgerChecker.checkCreditsBalance(imbalances, findings);
         }
         return findings.createReport(imbalances, claimedValue, unpaidValue);
+    }
+
+    private static List<Long> sumByHeight(List<Long> first, List<Long> second) {
+        return IntStream.range(0, first.size())
+                .mapToObj(index -> first.get(index) + second.get(index))
+                .toList();
     }
 }

@@ -1,14 +1,12 @@
 package org.signonce.checker;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.signonce.checker.history.HistoryReader;
 import org.signonce.checker.history.RecordType;
-import org.signonce.checker.wire.BatchFields;
 import org.signonce.checker.wire.Bytes32;
 import org.signonce.checker.wire.DomainHasher;
 import org.signonce.checker.wire.LedgerEntry;
@@ -48,12 +46,11 @@ import org.signonce.checker.wire.LedgerEntry.Settlement;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
 import org.signonce.checker.wire.LedgerEntry.Transfer;
 import org.signonce.checker.wire.SpendFields;
-import org.signonce.checker.wire.StatementFields;
 import org.signonce.checker.wire.Wire;
 
 /**
- * Sends the records of one block to the buckets of the keys that they concern. In the first pass it also passes the
- * records that concern the whole network to the context.
+ * Sends records to the buckets of the keys that they concern, or to the bucket of the whole network. It sees only one
+ * worker's part of a history, so it must not decide anything that depends on other records.
  */
 @SuppressWarnings("EnumOrdinal") // Client records keep the type byte of the file format.
 final class EventRouter {
@@ -63,31 +60,38 @@ final class EventRouter {
     static final int EXPECTED_LOCK = -2;
     /** This key owes or paid a refund; the fields are the ledger entry. */
     static final int REFUND_PAYER_ENTRY = -3;
-    /** Spends of one page paid this key under rules version 2; the fields are the key and their sum. */
+    /** Spends of one batch paid this key under rules version 2; the fields are the key and their sum. */
     static final int EXPECTED_RESERVE = -4;
+    /** A worker has a page; the order is its index, and the field its partition. */
+    static final int RECORDED_PAGE = -5;
+    /** The fields are the partition and a ledger entry that concerns the whole network. */
+    static final int NETWORK_ENTRY = -6;
 
     /** Where an entry is in the ledger and in its page. */
     private record Location(int partition, long height, long order, ByteBuffer entryBytes) {}
 
     private final CheckContext context;
-    private final OwnerBuckets buckets;
-    private final boolean isFirstPass;
+    private final EventBuckets buckets;
     private final DomainHasher hasher;
-    /** The payments of the current page that must be reserved, by payee. */
+    /** The payments of batch {@link #reserveHeight} that must be reserved, by payee. */
     private final Map<Bytes32, Long> expectedReserves = new HashMap<>();
 
+    private long reserveHeight;
     private int pageCount;
 
-    private EventRouter(CheckContext context, OwnerBuckets buckets, boolean isFirstPass) {
+    private EventRouter(CheckContext context, EventBuckets buckets) {
         this.context = context;
         this.buckets = buckets;
-        this.isFirstPass = isFirstPass;
         this.hasher = new DomainHasher(Bytes32.parseHex(context.facts().networkId()));
     }
 
-    static void routeBlock(HistoryReader.Block block, CheckContext context, OwnerBuckets buckets, boolean isFirstPass) {
-        EventRouter router = new EventRouter(context, buckets, isFirstPass);
-        block.readRecords((type, fields) -> router.routeRecord(block, type, fields));
+    static void routeBlocks(List<HistoryReader.Block> blocks, CheckContext context, EventBuckets buckets) {
+        EventRouter router = new EventRouter(context, buckets);
+        for (HistoryReader.Block block : blocks) {
+            router.pageCount = 0;
+            block.readRecords((type, fields) -> router.routeRecord(block, type, fields));
+        }
+        router.routeExpectedReserves();
     }
 
     private void routeRecord(HistoryReader.Block block, RecordType type, ByteBuffer fields) {
@@ -115,45 +119,8 @@ final class EventRouter {
                     SEAL,
                     OUTAGE,
                     GATEWAY_CONVICTION,
-                    LEDGER_OUTAGE,
-                    TERMINAL_REFUSAL -> {
-                if (isFirstPass) {
-                    addNetworkRecord(type, fields);
-                }
-            }
-        }
-    }
-
-    private void addNetworkRecord(RecordType type, ByteBuffer fields) {
-        switch (type) {
-            case EQUIVOCATOR -> context.committees().addEquivocator(readKey(fields));
-            case INVALID_REQUEST -> {
-                CharSequence description = StandardCharsets.UTF_8.decode(HistoryReader.readByteString(fields));
-                context.findings().addCount("invalid_requests", 1);
-                if (fields.get() == 1) {
-                    context.findings().addViolation(Check.INVALID_REQUEST_ACCEPTED, "accepted: %s", description);
-                }
-            }
+                    LEDGER_OUTAGE -> buckets.addNetworkEvent(type.ordinal(), 0, 0, fields);
             case TERMINAL_REFUSAL -> context.findings().addCount("terminal_refusals", 1);
-            case SEAL -> context.deadlines().addSeal(fields.getLong(), fields.getLong());
-            case OUTAGE -> context.deadlines().addOutage(fields.getLong(), fields.getLong());
-            case LEDGER_OUTAGE -> context.ledgerOutages().addOutage(fields.getLong(), fields.getLong());
-            case GATEWAY_CONVICTION -> context.evidence().addGatewayConviction(readKey(fields), fields.getLong());
-            case LEDGER_HEADER ->
-                context.ledger().addBatch(BatchFields.read(HistoryReader.readByteString(fields), hasher));
-            case DENIAL_EVIDENCE ->
-                context.evidence()
-                        .addDenialEvidence(
-                                SpendFields.read(HistoryReader.readByteString(fields), hasher),
-                                StatementFields.read(HistoryReader.readByteString(fields)),
-                                fields.get() == 1,
-                                fields.getLong());
-            case EVIDENCE -> {
-                SpendFields first = SpendFields.read(HistoryReader.readByteString(fields), hasher);
-                SpendFields second = SpendFields.read(HistoryReader.readByteString(fields), hasher);
-                context.evidence().addEvidence(first, second, readKey(fields), fields.get() == 1, fields.getLong());
-            }
-            default -> throw new IllegalStateException("record type " + type + " does not concern the whole network");
         }
     }
 
@@ -163,10 +130,11 @@ final class EventRouter {
         long height = fields.getLong();
         int pageIndex = fields.getInt();
         int indexInBlock = pageCount++;
-        if (isFirstPass
-                && !context.ledger().addPage(partition, height, pageIndex, () -> loadPage(block, indexInBlock))) {
-            throw new IllegalArgumentException(
-                    "page %d of batch %d, partition %d is recorded twice".formatted(pageIndex, height, partition));
+        context.ledger().addLocalPage(partition, height, pageIndex, () -> loadPage(block, indexInBlock));
+        buckets.addNetworkEvent(RECORDED_PAGE, height, pageIndex, Wire.encodeVarint(partition));
+        if (height != reserveHeight) {
+            routeExpectedReserves();
+            reserveHeight = height;
         }
         while (page.hasRemaining()) {
             long order = (long) pageIndex << 32 | page.position();
@@ -175,12 +143,15 @@ final class EventRouter {
                     LedgerEntry.read(entryBytes.duplicate(), hasher),
                     new Location(partition, height, order, entryBytes));
         }
+    }
+
+    private void routeExpectedReserves() {
         expectedReserves.forEach((payee, amount) -> {
             ByteBuffer total = ByteBuffer.allocate(40)
                     .put(payee.toByteArray())
                     .putLong(amount)
                     .flip();
-            buckets.addEvent(payee, EXPECTED_RESERVE, height, 0, total);
+            buckets.addEvent(payee, EXPECTED_RESERVE, reserveHeight, 0, total);
         });
         expectedReserves.clear();
     }
@@ -199,7 +170,7 @@ final class EventRouter {
             case Release release -> routeToKey(release.owner(), location);
             case ReturnsMove move -> routeToKey(move.owner(), location);
             case ReturnsCollection collection -> {
-                context.ledger().addCollection(collection, location.height());
+                routeToNetwork(location);
                 routeToKey(collection.owner(), location);
             }
             case Reclaim reclaim -> routeToKey(reclaim.owner(), location);
@@ -211,21 +182,12 @@ final class EventRouter {
             case ReservedCredit credit -> routeToKey(credit.account(), location);
             case BondPosting posting -> {
                 routeToKey(posting.payer(), location);
-                routeToNetwork(entry, location);
+                routeToNetwork(location);
             }
-            case CommitteeRegistration(int committeeId, var operators, int threshold) -> {
-                context.committees().addCommittee(committeeId, new CommitteeTable.Committee(threshold, operators));
-                routeToNetwork(entry, location);
-            }
-            case GenesisBond _, BondCredit _, BondRelease _, BondReturn _, Policy _ -> routeToNetwork(entry, location);
+            case GenesisBond _, BondCredit _, BondRelease _, BondReturn _, Policy _ -> routeToNetwork(location);
             case PartialPayment _, Claim _, ClaimPromotion _, ClaimCancellation _, ClaimPayment _ ->
-                routeToNetwork(entry, location);
-            case Conviction conviction -> checkConviction(conviction);
-            case AcquirerChange change -> {
-                if (isFirstPass) {
-                    context.acquirers().addChange(change, location.partition(), location.height(), location.order());
-                }
-            }
+                routeToNetwork(location);
+            case CommitteeRegistration _, Conviction _, AcquirerChange _ -> routeToNetwork(location);
             case Ignored _ -> {}
         }
     }
@@ -259,21 +221,13 @@ final class EventRouter {
         buckets.addEvent(key, LEDGER_ENTRY, location.height(), location.order(), location.entryBytes());
     }
 
-    private void routeToNetwork(LedgerEntry entry, Location location) {
-        if (isFirstPass) {
-            context.networkEntries().addEntry(entry, location.partition(), location.height(), location.order());
-        }
-    }
-
-    private void checkConviction(Conviction conviction) {
-        if (isFirstPass && !conviction.firstSpend().conflictsWith(conviction.secondSpend())) {
-            context.findings()
-                    .addViolation(
-                            Check.EVIDENCE_FALSE,
-                            "the ledger convicted on spends %s and %s, which do not conflict",
-                            conviction.firstSpend().id(),
-                            conviction.secondSpend().id());
-        }
+    private void routeToNetwork(Location location) {
+        ByteBuffer fields = ByteBuffer.allocate(
+                        Integer.BYTES + location.entryBytes().remaining())
+                .putInt(location.partition())
+                .put(location.entryBytes().duplicate())
+                .flip();
+        buckets.addNetworkEvent(NETWORK_ENTRY, location.height(), location.order(), fields);
     }
 
     private static ByteBuffer loadPage(HistoryReader.Block block, int indexInBlock) {

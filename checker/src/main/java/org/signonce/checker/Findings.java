@@ -17,15 +17,27 @@ final class Findings {
     private final Map<Check, List<Violation>> examples = new TreeMap<>();
     private final Map<String, LongAccumulator> counts = new ConcurrentHashMap<>();
     private final SettlementLags settlementLags = new SettlementLags();
+    private volatile boolean isRecording = true;
+
+    /** Violations and counts are discarded while {@code isRecording} is false. */
+    void setRecording(boolean isRecording) {
+        this.isRecording = isRecording;
+    }
 
     @SuppressWarnings("AnnotateFormatMethod") // The module does not depend on Error Prone's annotations.
     synchronized void addViolation(Check check, String format, @Nullable Object... arguments) {
+        if (!isRecording) {
+            return;
+        }
         addCount("violation." + check.getCode(), 1);
         addExample(check, format.formatted(arguments));
     }
 
     /** Adds to a count, or raises it if its name starts with {@code max_}. */
     void addCount(String name, long value) {
+        if (!isRecording) {
+            return;
+        }
         LongAccumulator count = counts.get(name);
         if (count == null) {
             count = counts.computeIfAbsent(

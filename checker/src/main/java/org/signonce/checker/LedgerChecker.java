@@ -1,13 +1,18 @@
 package org.signonce.checker;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
@@ -23,15 +28,19 @@ import org.signonce.checker.wire.MerkleAccumulator;
 
 /** Checks the hash chain, that each header commits to the exported entries, and conservation at every batch. */
 final class LedgerChecker {
-    private record PageKey(long height, int pageIndex) {}
+    private record PartitionBatch(int partition, long height) {}
 
     private final NetworkFacts facts;
     private final Bytes32 networkId;
     private final Findings findings;
     private final NavigableMap<Long, BatchFields> batches = new ConcurrentSkipListMap<>();
-    private final Map<Integer, NavigableMap<PageKey, Supplier<ByteBuffer>>> pagesByPartition =
+    /** The pages in this worker's files, by index. */
+    private final Map<PartitionBatch, NavigableMap<Integer, Supplier<ByteBuffer>>> localPages =
             new ConcurrentHashMap<>();
+    /** The indexes of the pages in all workers' files. */
+    private final Map<PartitionBatch, BitSet> recordedPages = new HashMap<>();
 
+    private final Set<Integer> recordedPartitions = new TreeSet<>();
     private final Map<ReturnsCollection, Long> collectionHeights = new ConcurrentHashMap<>();
 
     LedgerChecker(NetworkFacts facts, Findings findings) {
@@ -50,15 +59,21 @@ final class LedgerChecker {
         }
     }
 
-    /** {@code loader} reads the page again when its batch is replayed. Returns false for a repeated page. */
-    boolean addPage(int partition, long height, int pageIndex, Supplier<ByteBuffer> loader) {
-        return pagesByPartition
-                        .computeIfAbsent(
-                                partition,
-                                _ -> new ConcurrentSkipListMap<>(Comparator.comparingLong(PageKey::height)
-                                        .thenComparingInt(PageKey::pageIndex)))
-                        .putIfAbsent(new PageKey(height, pageIndex), loader)
-                == null;
+    /** {@code loader} reads the page again when its batch is replayed. Thread-safe. */
+    void addLocalPage(int partition, long height, int pageIndex, Supplier<ByteBuffer> loader) {
+        localPages
+                .computeIfAbsent(new PartitionBatch(partition, height), _ -> new ConcurrentSkipListMap<>())
+                .put(pageIndex, loader);
+    }
+
+    void addRecordedPage(int partition, long height, int pageIndex) {
+        BitSet pageIndexes = recordedPages.computeIfAbsent(new PartitionBatch(partition, height), _ -> new BitSet());
+        if (pageIndexes.get(pageIndex)) {
+            throw new IllegalArgumentException(
+                    "page %d of batch %d, partition %d is recorded twice".formatted(pageIndex, height, partition));
+        }
+        pageIndexes.set(pageIndex);
+        recordedPartitions.add(partition);
     }
 
     void addCollection(ReturnsCollection collection, long height) {
@@ -70,40 +85,53 @@ final class LedgerChecker {
     }
 
     boolean hasAllPartitions() {
-        return pagesByPartition.size() == facts.ledgerPartitionCount();
+        return recordedPartitions.size() == facts.ledgerPartitionCount();
     }
 
     /** Returns whether the history has the partition that holds all bonds and claims. */
     boolean hasBondPartition() {
-        return pagesByPartition.containsKey(0);
+        return recordedPartitions.contains(0);
     }
 
-    /** Returns {@link CheckReport#creditImbalances}. */
-    Map<Integer, List<Long>> checkBatches() {
+    /** Returns whether every batch has a header with all summaries, which {@link #replayBatches} needs. */
+    boolean checkHeaders() {
         findings.addCount("max_ledger_height", getLastHeight());
         findings.addCount("max_rules_version_2_height", facts.rulesHeight());
         if (batches.size() != getLastHeight() + 1) {
             findings.addViolation(
                     Check.BROKEN_CHAIN, "heights 0 to %d have only %d headers", getLastHeight(), batches.size());
-            return Map.of();
+            return false;
         }
-        if (!List.copyOf(batches.values()).parallelStream()
+        return List.copyOf(batches.values()).parallelStream()
                 .map(this::checkHeader)
-                .reduce(true, Boolean::logicalAnd)) {
-            return Map.of();
+                .reduce(true, Boolean::logicalAnd);
+    }
+
+    /**
+     * Replays the batches whose pages this worker has, and returns {@link CheckReport#creditImbalances}. If {@code
+     * includesUnrecorded}, it also replays as empty those of which no worker has a page.
+     */
+    Map<Integer, List<Long>> replayBatches(boolean includesUnrecorded, int threadCount)
+            throws IOException, InterruptedException {
+        Map<Integer, List<Long>> imbalances = new TreeMap<>();
+        List<PartitionBatch> replayed = new ArrayList<>();
+        for (int partition : recordedPartitions) {
+            imbalances.put(
+                    partition,
+                    Collections.synchronizedList(
+                            new ArrayList<>(Collections.nCopies(Math.toIntExact(getLastHeight()), 0L))));
+            LongStream.rangeClosed(1, getLastHeight())
+                    .mapToObj(height -> new PartitionBatch(partition, height))
+                    .filter(batch ->
+                            localPages.containsKey(batch) || (includesUnrecorded && !recordedPages.containsKey(batch)))
+                    .forEach(replayed::add);
         }
-        Map<Integer, List<Long>> imbalances = new ConcurrentHashMap<>();
-        List.copyOf(pagesByPartition.entrySet()).parallelStream().forEach(partition -> {
-            long[] values = LongStream.rangeClosed(1, getLastHeight())
-                    .parallel()
-                    .map(height -> replayBatch(partition.getKey(), height, partition.getValue()))
-                    .toArray();
-            imbalances.put(partition.getKey(), Arrays.stream(values).boxed().toList());
-        });
-        if (hasAllPartitions()) {
-            checkCreditsBalance(imbalances, findings);
-        }
-        return new TreeMap<>(imbalances);
+        ParallelTasks.runAll(
+                replayed,
+                threadCount,
+                batch -> Objects.requireNonNull(imbalances.get(batch.partition))
+                        .set((int) batch.height - 1, replayBatch(batch.partition, batch.height)));
+        return imbalances;
     }
 
     /** {@code imbalances} must cover every partition. */
@@ -162,7 +190,7 @@ final class LedgerChecker {
         return isComplete;
     }
 
-    private long replayBatch(int partition, long height, NavigableMap<PageKey, Supplier<ByteBuffer>> pages) {
+    private long replayBatch(int partition, long height) {
         Totals previous = height == 1
                 ? Totals.ZERO
                 : getBatch(height - 1).summaries().get(partition).totals();
@@ -171,7 +199,8 @@ final class LedgerChecker {
                 previous,
                 facts.hasRulesVersion2(height),
                 collection -> collectionHeights.getOrDefault(collection, height) < height);
-        pages.subMap(new PageKey(height, 0), new PageKey(height + 1, 0))
+        localPages
+                .getOrDefault(new PartitionBatch(partition, height), Collections.emptyNavigableMap())
                 .values()
                 .forEach(loader -> replay.applyPage(loader.get()));
         Summary expected = replay.finishSummary();

@@ -31,7 +31,7 @@ import org.signonce.checker.wire.Bytes32;
 /** P1 to P4, exactly-once settlement, conservation and the hash chain, under rules version 1. */
 class HistoryCheckerTest extends HistoryMutation {
     @Test
-    void acceptsPaymentsReversalsAndAReclaimInAnyNumberOfPasses() throws Exception {
+    void acceptsPaymentsReversalsAndAReclaimWithAnyMemoryLimit() throws Exception {
         history.recordTap(next, TapOutcome.TIMED_OUT);
         history.settleSpend(next, SETTLED, FIRST_QUORUM);
         history.reverseSettledSpend(next);

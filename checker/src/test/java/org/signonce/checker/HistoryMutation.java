@@ -20,6 +20,9 @@ abstract class HistoryMutation {
     @TempDir
     Path directory;
 
+    @TempDir
+    Path workersDirectory;
+
     TestHistory history;
     TestLock lock;
     /** Coins [0, 100), accepted and settled in batch 2 with {@code FIRST_QUORUM}. */
@@ -50,6 +53,11 @@ abstract class HistoryMutation {
                 .containsExactlyInAnyOrderElementsOf(Stream.concat(Arrays.stream(expected), implied)
                         .map(Check::getCode)
                         .toList());
+        CheckReport distributed = DistributedCheck.checkOnWorkers(directory, workersDirectory, 3, 0);
+        assertThat(distributed)
+                .usingRecursiveComparison()
+                .ignoringFields("violations")
+                .isEqualTo(report);
         return report;
     }
 

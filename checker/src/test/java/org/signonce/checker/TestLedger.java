@@ -43,6 +43,9 @@ final class TestLedger {
     /** The first batch under rules version 2, or 0. */
     long rulesHeight;
 
+    /** The batch whose page {@link #export} omits, or 0. */
+    long unexportedHeight;
+
     Bytes32 previousHash = Bytes32.ZERO;
     UnaryOperator<Totals> totalsCorruption = UnaryOperator.identity();
 
@@ -103,7 +106,9 @@ final class TestLedger {
     void export(HistoryWriter writer) {
         headers.forEach(writer::recordLedgerHeader);
         for (int height = 1; height < pages.size(); height++) {
-            writer.recordLedgerPage(0, height, 0, pages.get(height));
+            if (height != unexportedHeight) {
+                writer.recordLedgerPage(0, height, 0, pages.get(height));
+            }
         }
     }
 

@@ -31,11 +31,16 @@ public final class Wire {
 
     public static ByteBuffer encodeVarint(long value) {
         ByteBuffer output = ByteBuffer.allocate(MAX_VARINT_BITS / 7);
+        writeVarint(output, value);
+        return output.flip();
+    }
+
+    public static void writeVarint(ByteBuffer output, long value) {
         long remaining = value;
         for (; remaining >= 0x80; remaining >>>= 7) {
             output.put((byte) (remaining | 0x80));
         }
-        return output.put((byte) remaining).flip();
+        output.put((byte) remaining);
     }
 
     public static int readIntVarint(ByteBuffer input) {
