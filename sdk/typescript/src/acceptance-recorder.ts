@@ -8,8 +8,6 @@ const NOTE_DELAY_MILLIS = 2_000;
 const CALL_TIMEOUT_MILLIS = 3_000;
 const CLOSE_TIMEOUT_MILLIS = 2_000;
 const CLOSE_POLL_INTERVAL_MILLIS = 5;
-/** After this many answers of `UNKNOWN_METHOD`, the network counts as not upgraded, and holds no notes. */
-const MAX_UNSUPPORTED_COUNT = 3;
 
 /** Has the ledger note each acceptance that none of the `SuccessorNonces` has proven in time, and looks such notes up. */
 export class AcceptanceRecorder {
@@ -85,11 +83,7 @@ export class AcceptanceRecorder {
   ): Promise<boolean> {
     const { credential, gateways, terminalId } = this;
     const askedGateways: Endpoint[] = [];
-    for (
-      let attemptIndex = 0, unsupportedCount = 0;
-      this.#state !== "closed" && unsupportedCount < MAX_UNSUPPORTED_COUNT;
-      attemptIndex++
-    ) {
+    for (let attemptIndex = 0; this.#state !== "closed"; attemptIndex++) {
       const gateway = gateways.router.selectNextGateway({ committeeId: 0, owner: credential.merchant }, askedGateways);
       askedGateways.push(gateway);
       try {
@@ -102,8 +96,7 @@ export class AcceptanceRecorder {
         return true;
       } catch (error) {
         const code = error instanceof CallError ? error.code : undefined;
-        if (code === "UNKNOWN_METHOD") unsupportedCount++;
-        else if (code === "NOT_FOUND" || !(await awaitRetry(attemptIndex))) break;
+        if (code === "NOT_FOUND" || !(await awaitRetry(attemptIndex))) break;
       }
     }
     return false;

@@ -507,27 +507,15 @@ export class Ledger {
     return provenLocks;
   }
 
-  /** Returns a page of one partition's paid spends of `owner`, oldest first, or null if it is not upgraded. */
+  /** Returns a page of one partition's paid spends of `owner`, oldest first. */
   readTransfers(partition: Endpoint, owner: Hex, start: Position) {
-    return this.#callIfSupported(partition, METHODS.readTransfers, { owner, start });
+    return this.#call(partition, METHODS.readTransfers, { owner, start });
   }
 
-  /** Returns the fundings among 256 movements of `account` up to `maxIndex`, newest first, or null if the ledger is not upgraded. */
+  /** Returns the fundings among 256 movements of `account` up to `maxIndex`, newest first. */
   readFundings(account: Hex, maxIndex = VARINT_LIMIT - 1n) {
     const query = { account, minHeight: 0n, maxHeight: VARINT_LIMIT - 1n, maxIndex, limit: 256 };
-    return this.#callIfSupported(this.#network.getAccountPartition(account), METHODS.readFundings, query);
-  }
-
-  #callIfSupported<Q, R>(partition: Endpoint, method: Method<Q, R>, request: NoInfer<Q>): Promise<R | null> {
-    const deadline = new Deadline(this.#timeoutMillis);
-    return retryUntil(`ledger method ${method.id}`, deadline, () =>
-      this.#transport
-        .call(partition, method, request, Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS))
-        .catch((error) => {
-          if (error instanceof CallError && error.code === "UNKNOWN_METHOD") return null;
-          throw error;
-        }),
-    );
+    return this.#call(this.#network.getAccountPartition(account), METHODS.readFundings, query);
   }
 
   async getSpendStatus(spend: Spend) {

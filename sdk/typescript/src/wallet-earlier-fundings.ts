@@ -20,13 +20,12 @@ export class EarlierFundings {
 
   constructor(readonly context: WalletContext) {}
 
-  /** Returns false if the ledger is not upgraded, and so lists no fundings yet. */
-  async readFundings(): Promise<boolean> {
+  async readFundings(): Promise<void> {
     const { ledger, owner, state } = this.context;
     let maxIndex: bigint | undefined;
     for (let pageCount = 1; !this.#isComplete; pageCount++) {
       const page = await ledger.readFundings(owner, maxIndex);
-      if (page === null) return false;
+
       await state.write(
         page.fundings.map((funding) => ({
           key: FUNDING_PREFIX + funding.nonce,
@@ -36,7 +35,6 @@ export class EarlierFundings {
       maxIndex = page.nextMaxIndex;
       this.#isComplete ||= maxIndex === 0n || pageCount === MAX_PAGE_COUNT;
     }
-    return true;
   }
 
   findFunding(requestNonce: Hex): Promise<Funding | undefined> {

@@ -43,7 +43,6 @@ export class EarlierTransfers {
   #runningRead: Promise<boolean> | undefined;
   #readTimeout = Promise.resolve();
   #hasStarted = false;
-  #isLedgerUpgraded = true;
 
   readonly fundings: EarlierFundings;
 
@@ -107,7 +106,7 @@ export class EarlierTransfers {
 
   /** Call this in the turn that selects a new transfer's coins, because a refresh may have followed `findTransfer`. */
   requireComplete(): void {
-    if (this.isIncomplete && this.#isLedgerUpgraded) throw createIncompleteError();
+    if (this.isIncomplete) throw createIncompleteError();
   }
 
   /**
@@ -139,23 +138,23 @@ export class EarlierTransfers {
     return this.#runningRead;
   }
 
-  /** Returns false if a later read may find a further transfer. A ledger that is not upgraded lists none. */
+  /** Returns false if a later read may find a further transfer.  */
   async #readPartitions(followsRefresh: boolean): Promise<boolean> {
     const { context } = this;
     const { network, owner, state } = context;
     const isSettled = followsRefresh && !hasUntrackedCoins(state);
     const { foreignOffsetCount } = state;
     const partitions = context.knownCommittees.map(({ id }) => network.getOwnerPartition({ committeeId: id, owner }));
-    let isListed = !followsRefresh || (await this.fundings.readFundings());
-    for (const partition of new Set(partitions)) isListed = (await this.#readPages(partition)) && isListed;
+    if (followsRefresh) await this.fundings.readFundings();
+    for (const partition of new Set(partitions)) await this.#readPages(partition);
     const isLastRead = isSettled && foreignOffsetCount === state.foreignOffsetCount;
     const height = partitions.map((partition) => this.#getNextPosition(partition).height).reduce(getMinimum);
-    this.#isLedgerUpgraded = isListed;
+
     await state.write([
-      ...(isLastRead && isListed ? [state.pendingScans.set(SCAN_KEY, false)] : []),
+      ...(isLastRead ? [state.pendingScans.set(SCAN_KEY, false)] : []),
       ...state.transferHeights.update(SCAN_KEY, height),
     ]);
-    return isLastRead || !isListed;
+    return isLastRead;
   }
 
   #getNextPosition(partition: Endpoint): Position {
@@ -181,17 +180,15 @@ export class EarlierTransfers {
     return this.invoices.has(digest) ? [] : this.invoices.add(digest);
   }
 
-  /** Returns false if the partition is not upgraded, and so lists no transfers yet. */
-  async #readPages(partition: Endpoint): Promise<boolean> {
+  async #readPages(partition: Endpoint): Promise<void> {
     const { ledger, owner, state } = this.context;
     for (let hasMore = true; hasMore;) {
       const page = await ledger.readTransfers(partition, owner, this.#getNextPosition(partition));
-      if (page === null) return false;
+
       this.#readTimeout = sleepInBackground(READ_TIMEOUT_MILLIS);
       await state.write(page.spends.flatMap((spend) => this.#restoreSpend(spend)));
       this.#nextPositionByPartition.set(partition, page.next);
       hasMore = page.hasMore;
     }
-    return true;
   }
 }

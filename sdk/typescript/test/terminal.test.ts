@@ -513,22 +513,6 @@ for (const ending of ["idles", "closes", "restarts"]) {
   });
 }
 
-test("an undecided tap is reversed through gateways that record no acceptances", async (context) => {
-  const original = await openTerminal(context, { [SUBMIT]: () => [ACCEPTED] });
-  let directory = "";
-  original.transport.handlers[SUBMIT] = () => {
-    directory = copyDirectory(original.directory);
-    return [{ kind: "refused", code: "conflict" }];
-  };
-  await submitTap(original.terminal);
-
-  const rejectMethod = () => Promise.reject(new CallError("UNKNOWN_METHOD", "the mock is outdated"));
-  const { terminal, transport } = await openTerminal(context, { [FIND_ACCEPTANCE]: rejectMethod }, directory);
-  await terminal.awaitReversals();
-
-  assert.equal(transport.getCalls(REVERSE).length, 1);
-});
-
 test("a reopened terminal reverses a backlog without lookups, in batches that the wallet API relays", async (context) => {
   const first = await openTerminal(context, {
     [SUBMIT]: () => [{ kind: "refused", code: "conflict" }],

@@ -218,17 +218,6 @@ test("a restored wallet sends only once it knows its earlier request IDs", async
   assert.equal(restored.getBalance().spendable, 100n);
 });
 
-test("a restored wallet sends while the ledger is not upgraded, and learns its request IDs afterward", async (context) => {
-  const { restored, transport, outcome } = await restoreAfterTransfers(context);
-  const upgradedHandlers = { ...transport.handlers };
-  transport.handlers[READ_TRANSFERS] = () => Promise.reject(new CallError("UNKNOWN_METHOD", "the mock is outdated"));
-
-  assert.equal((await restored.send(ANCHORS.ledgerKey, 400n, { requestId: "order-2" })).kind, "accepted");
-
-  Object.assign(transport.handlers, upgradedHandlers);
-  assert.deepEqual(await restored.send(...ORDER), outcome);
-});
-
 test("a restored wallet signs no transfer while an earlier one has not reached the ledger", async (context) => {
   const { wallet, transport } = await createWallet(context, 1_000n);
   transport.startGateways();

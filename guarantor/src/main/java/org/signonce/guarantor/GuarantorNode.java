@@ -12,7 +12,6 @@ import org.signonce.guarantor.map.ShardMapStore;
 import org.signonce.guarantor.member.ExpiryService;
 import org.signonce.guarantor.member.MemberService;
 import org.signonce.guarantor.member.NodeStatus;
-import org.signonce.guarantor.member.RecordFormatGate;
 import org.signonce.guarantor.member.Replica;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.reconfiguration.Reconfigurer;
@@ -79,18 +78,17 @@ public final class GuarantorNode implements Node {
         LockStore store = LockStore.open(environment, directory.parameters().networkId());
         ReplicaSet replicas = new ReplicaSet(environment, config, store, self);
         new MemberService(environment, config, store, replicas).start();
-        RecordFormatGate formatGate = new RecordFormatGate(environment, replicas);
-        SpendFollower follower = new SpendFollower(
-                environment, directory, operatorKey.getPublicKey(), store.getTable(), replicas, formatGate);
+
+        SpendFollower follower =
+                new SpendFollower(environment, directory, operatorKey.getPublicKey(), store.getTable(), replicas);
         follower.start();
-        formatGate.start();
-        VoteService votes =
-                new VoteService(environment, config, directory, operatorKey, store, replicas, follower, formatGate);
+
+        VoteService votes = new VoteService(environment, config, directory, operatorKey, store, replicas, follower);
         votes.start();
         new StatementService(environment, directory, operatorKey, store, replicas, follower, votes::hasBacklog).start();
         new LedgerRelay(environment, directory).registerMethods();
         new RecordService(environment.getNetwork(), store.getTable(), replicas).start();
-        new ExpiryService(environment, config, directory, store, replicas, formatGate).start();
+        new ExpiryService(environment, config, directory, store, replicas).start();
         Checkpointer checkpointer = new Checkpointer(environment, store, config);
         checkpointer.start();
         scrubber = new StorageScrubber(environment, (_, position) -> checkpointer.repairLog(position));

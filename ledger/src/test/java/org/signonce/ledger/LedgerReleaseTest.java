@@ -266,9 +266,7 @@ class LedgerReleaseTest {
         ledger.restartAll();
 
         assertThat(callPartition(LedgerMethods.POLL_EVIDENCE, 1L)).hasSize(5);
-        assertThat(callPartition(LedgerMethods.POLL_DOUBLE_VOTES, 1L))
-                .hasSize(2)
-                .hasOnlyElementsOfType(Evidence.DoubleVote.class);
+
         assertThat(callPartition(LedgerMethods.GET_REGISTRY, Empty.INSTANCE).convictions())
                 .hasSize(2)
                 .hasOnlyElementsOfType(Evidence.DoubleVote.class);

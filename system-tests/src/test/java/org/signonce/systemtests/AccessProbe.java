@@ -320,7 +320,6 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_REGISTRY_DETAILS, Empty.INSTANCE);
         callMethod(LedgerMethods.GET_POLICY, Empty.INSTANCE);
         callMethod(LedgerMethods.POLL_EVIDENCE, 0L);
-        callMethod(LedgerMethods.POLL_DOUBLE_VOTES, 0L);
         callMethod(
                 SpendFeedMethods.READ_SPEND_FEED,
                 new SpendFeedQuery(
@@ -329,7 +328,6 @@ final class AccessProbe implements AutoCloseable {
                         SpendFeedCursor.of(SpendFeedPosition.START)));
         callMethod(GatewayMethods.GET_TIME_BOUND, Empty.INSTANCE);
         callMethod(WatchtowerMethods.READ_FEED, new FeedQuery(FeedCursor.START, false, 0));
-        callMethod(WatchtowerMethods.READ_DOUBLE_VOTES, new FeedQuery(FeedCursor.START, false, 0));
     }
 
     /** Calls anonymously, and with a proof of {@code ownKey} and the received locks if the server demands a proof. */

@@ -13,8 +13,7 @@ import org.signonce.cluster.Directories;
 
 /** A release from which a network upgrades, built from the git history. Test JVMs share one build under {@code target}. */
 record Release(String version, String commit) {
-    static final Release VERSION_0_2 = new Release("0.2.0", "e7ea293");
-    static final Release PREVIOUS = new Release("0.3.0", "f29ad35");
+    static final Release PREVIOUS = new Release("0.4.0", "b9ad34b8");
 
     private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
 

@@ -6,6 +6,7 @@ import static org.signonce.systemtests.Processes.runProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
@@ -14,29 +15,16 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.signonce.cluster.local.JvmOptions;
 
-/** The clients of the two previous releases pay through a new cluster, and the new clients open what they stored. */
-@ParameterizedClass
-@MethodSource("listReleases")
+/** The clients of the previous release pay through a new cluster, and the new clients open what they stored. */
+
 class ReleasedClientsTest {
     @RegisterExtension
     static final ClusterExtension CLUSTER =
             new ClusterExtension(ClusterExtension.createSmallTopology().build());
 
-    @Parameter
-    Release release;
+    private static Release release;
 
-    static List<Release> listReleases() {
-        return List.of(Release.PREVIOUS, Release.VERSION_0_2);
-    }
-
-    @BeforeParameterizedClassInvocation
-    static void buildRelease(Release release) throws Exception {
-        release.build();
-        if (release.equals(Release.VERSION_0_2)) {
-            // Wallets of that release cannot prove their keys.
-            CLUSTER.runCommand("access", "set-mode", "public").requireSuccess();
-        }
-    }
+@BeforeAll static void buildRelease() throws Exception { release = Release.PREVIOUS.build(); }
 
     @Test
     void commandLineWalletPaysAndItsDirectoryOpensWhole() throws Exception {
@@ -89,6 +77,6 @@ class ReleasedClientsTest {
                         script,
                         CLUSTER.getDeployment().directory(),
                         apiKeyFile))
-                .contains(release.equals(Release.PREVIOUS) ? "# pass 7" : "# pass 6", "# fail 0");
+                .contains("# pass 8", "# fail 0");
     }
 }

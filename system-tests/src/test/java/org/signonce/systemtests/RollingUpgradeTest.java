@@ -39,7 +39,7 @@ class RollingUpgradeTest {
     private static final String WORKLOAD = """
             {
               "traffic": {
-                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0, "merkle_proofs": MERKLE_PROOFS,
+                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0, 
                 "wallets": {"count": 100}, "merchants": {"count": 10}, "inputs_per_spend": {"min": 1, "max": 2},
                 "tap_timeout_millis": 30000, "wallet_to_wallet_ratio": 0.05, "duplicate_ratio": 0.05, "abort_ratio": 0.05
               },
@@ -52,19 +52,12 @@ class RollingUpgradeTest {
     private final List<String> restarts = new CopyOnWriteArrayList<>();
     private int runCount;
 
-    Release getRelease() {
-        return Release.PREVIOUS;
-    }
 
-    /** That release has no releases of coins, signed lock proofs, acquirer identities or private networks. */
-    private boolean isFromVersion2() {
-        return getRelease().equals(Release.VERSION_0_2);
-    }
 
     @Test
     @Timeout(45 * 60)
     void everyNodeIsReplacedUnderLoadWithoutAViolationOrAFailedPayment() throws Exception {
-        Release release = getRelease().build();
+        Release release = Release.PREVIOUS.build();
         Directories.deleteRecursively(directory);
         Path topologyFile = Files.writeString(Files.createDirectories(directory).resolve("topology.json"), TOPOLOGY);
         release.runCommand(directory, "cluster", "up", "--cluster", clusterDirectory, "--topology", topologyFile);
@@ -72,32 +65,21 @@ class RollingUpgradeTest {
             cluster.takeOwnership();
             try (var program = new TapProgramRunner(release, cluster.getDeployment(), directory);
                     var splitCoins = new SplitCoins(cluster.getDeployment())) {
-                if (isFromVersion2()) {
-                    assertThat(splitCoins.requestRelease()).isEqualTo(ReleaseOutcome.UNAVAILABLE);
-                }
+                
                 List<NodeSpec> nodes = new ArrayList<>(cluster.getDeployment().nodes());
                 Collections.shuffle(nodes, new Random(ORDER_SEED));
                 Queue<NodeSpec> remainingNodes = new ArrayDeque<>(nodes);
                 while (!remainingNodes.isEmpty()) {
                     runCheckedLoad(45, new UpgradeScenario(remainingNodes, program, release));
                 }
-                if (isFromVersion2()) {
-                    Path acquirerFile = Path.of(runCommand("acquirer", "create-identity", "-o", "json")
-                            .parseStdout()
-                            .get("public_file")
-                            .asText());
-                    runCommand("acquirer", "register", acquirerFile);
-                }
+                
                 runCommand("acquirer", "rotate-key");
                 runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, release));
 
                 program.assertTapsSettled();
                 splitCoins.assertReleased();
 
-                assertThat(runCommand("cluster", "status").stdout().contains("The network is public"))
-                        .isEqualTo(isFromVersion2());
-                assertThat(runCommand("access", "set-mode", "private").stdout()).contains("private");
-                runCheckedLoad(5);
+                
             }
         }
         Directories.deleteRecursively(directory);
@@ -118,7 +100,7 @@ class RollingUpgradeTest {
                 _ -> {});
         var workload = WorkloadFile.parse(
                 "workload",
-                WORKLOAD.replace("MERKLE_PROOFS", String.valueOf(isFromVersion2())),
+                WORKLOAD,
                 new WorkloadFile.Overrides(null, durationSeconds, null));
         BenchReport report = new ReportBuilder(List.of(BenchRun.runWorkload(workload, options, List.of(scenarios))))
                 .buildReport(List.of(), List.of());

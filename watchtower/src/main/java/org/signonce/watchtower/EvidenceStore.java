@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.api.watchtower.EvidenceId;
 import org.signonce.protocol.api.watchtower.FeedCursor;
@@ -38,8 +37,7 @@ final class EvidenceStore {
     private final List<RecordLog.Entry> durableEntries = new ArrayList<>();
     private final Set<Poll> polls = new LinkedHashSet<>();
 
-    private record Poll(
-            boolean convictionsOnly, int firstIndex, Predicate<Evidence> filter, Responder<FeedPage> responder) {}
+    private record Poll(boolean convictionsOnly, int firstIndex, Responder<FeedPage> responder) {}
 
     EvidenceStore(Environment environment, NetworkId networkId, int maxEvidencePerOperator) {
         this.environment = environment;
@@ -83,12 +81,11 @@ final class EvidenceStore {
         log.awaitDurable(onDurable);
     }
 
-    /** The answer omits the entries that fail {@code filter}, and its cursor passes them. */
-    void read(FeedQuery query, Predicate<Evidence> filter, Responder<FeedPage> responder) {
+    void read(FeedQuery query, Responder<FeedPage> responder) {
         List<Evidence> entries = getEntries(query.convictionsOnly());
         FeedCursor cursor = query.cursor();
         boolean valid = cursor.feedId() == feedId && cursor.index() <= entries.size();
-        Poll poll = new Poll(query.convictionsOnly(), valid ? (int) cursor.index() : 0, filter, responder);
+        Poll poll = new Poll(query.convictionsOnly(), valid ? (int) cursor.index() : 0, responder);
         if (poll.firstIndex() < entries.size() || query.waitMillis() == 0) {
             respond(poll);
         } else if (polls.size() >= MAX_POLLS) {
@@ -140,9 +137,7 @@ final class EvidenceStore {
         int endIndex = Math.min(getEntries(poll.convictionsOnly()).size(), poll.firstIndex() + FeedPage.MAX_ENTRIES);
         poll.responder()
                 .respond(new FeedPage(
-                        getEntries(poll.convictionsOnly()).subList(poll.firstIndex(), endIndex).stream()
-                                .filter(poll.filter())
-                                .toList(),
+                        List.copyOf(getEntries(poll.convictionsOnly()).subList(poll.firstIndex(), endIndex)),
                         new FeedCursor(feedId, endIndex)));
     }
 }

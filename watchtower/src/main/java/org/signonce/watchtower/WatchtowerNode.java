@@ -135,11 +135,8 @@ public final class WatchtowerNode implements Node {
         Network network = environment.getNetwork();
         relay.registerMethods();
         network.register(WatchtowerMethods.REPORT_VOTES, this::handleReport);
-        network.register(
-                WatchtowerMethods.READ_FEED, (_, query, responder) -> openedFeed.read(query, _ -> true, responder));
-        network.register(
-                WatchtowerMethods.READ_DOUBLE_VOTES,
-                (_, query, responder) -> openedFeed.read(query, Evidence.DoubleVote.class::isInstance, responder));
+        network.register(WatchtowerMethods.READ_FEED, (_, query, responder) -> openedFeed.read(query, responder));
+
         network.register(WatchtowerMethods.REPORT_STATEMENTS, this::handleStatements);
         network.register(
                 WatchtowerMethods.SUBMIT_EVIDENCE, (_, evidence, responder) -> handleEvidence(evidence, responder));

@@ -31,9 +31,6 @@ import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
-import org.signonce.protocol.api.watchtower.FeedCursor;
-import org.signonce.protocol.api.watchtower.FeedPage;
-import org.signonce.protocol.api.watchtower.FeedQuery;
 import org.signonce.protocol.api.watchtower.VoteReport;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.Empty;
@@ -123,17 +120,6 @@ class WatchtowerNodeTest {
 
         assertThat(listConvicted()).containsExactlyElementsOf(listOperators(0, 2));
         assertThat(feed).hasOnlyElementsOfType(Evidence.DeniedVote.class);
-        FeedPage page = simulation
-                .<CallResult<FeedPage>>await(callback -> stranger.getNetwork()
-                        .call(
-                                WATCHTOWERS.getFirst(),
-                                WatchtowerMethods.READ_DOUBLE_VOTES,
-                                new FeedQuery(FeedCursor.START, false, 0),
-                                Duration.ofSeconds(1),
-                                callback))
-                .getOrThrow();
-        assertThat(page.evidence()).isEmpty();
-        assertThat(page.nextCursor().index()).isEqualTo(2);
     }
 
     @Test

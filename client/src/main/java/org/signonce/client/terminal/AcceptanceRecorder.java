@@ -27,10 +27,7 @@ final class AcceptanceRecorder {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_PENDING_COUNT = 1024;
 
-    /** After this many answers of {@code UNKNOWN_METHOD}, the network counts as not upgraded, and holds no notes. */
-    private static final int MAX_UNSUPPORTED_COUNT = 3;
-
-    private record Acceptance(PaymentLookup tap, long dueMillis, int unsupportedCount) {}
+    private record Acceptance(PaymentLookup tap, long dueMillis) {}
 
     private final Environment environment;
     private final GatewayRouter router;
@@ -55,7 +52,7 @@ final class AcceptanceRecorder {
         if (pendingByIntentId.size() == MAX_PENDING_COUNT) {
             removeAcceptance(pendingByIntentId.firstEntry().getKey());
         }
-        pendingByIntentId.put(intentId, new Acceptance(tap, environment.getMonotonicMillis() + NOTE_DELAY_MILLIS, 0));
+        pendingByIntentId.put(intentId, new Acceptance(tap, environment.getMonotonicMillis() + NOTE_DELAY_MILLIS));
         scheduleNote();
     }
 
@@ -80,15 +77,11 @@ final class AcceptanceRecorder {
 
     /** Reports whether the ledger has a note of {@code tap}. It repeats the lookup until the ledger has answered. */
     void findAcceptance(PaymentLookup tap, Consumer<Boolean> callback) {
-        attemptLookup(tap, createBackoff(Duration.ofSeconds(2)), 0, 0, callback);
+        attemptLookup(tap, createBackoff(Duration.ofSeconds(2)), 0, callback);
     }
 
-    private void attemptLookup(
-            PaymentLookup tap,
-            Backoff lookupBackoff,
-            int attemptIndex,
-            int earlierUnsupportedCount,
-            Consumer<Boolean> callback) {
+    private void attemptLookup(PaymentLookup tap, Backoff lookupBackoff, int attemptIndex, Consumer<Boolean> callback) {
+
         environment
                 .getNetwork()
                 .call(
@@ -97,17 +90,14 @@ final class AcceptanceRecorder {
                         tap,
                         CALL_TIMEOUT,
                         result -> {
-                            int unsupportedCount = earlierUnsupportedCount + countUnsupported(result);
                             if (!(result instanceof CallResult.Failure<Empty> failure)) {
                                 callback.accept(true);
-                            } else if (failure.code() == ErrorCode.NOT_FOUND
-                                    || unsupportedCount == MAX_UNSUPPORTED_COUNT) {
+                            } else if (failure.code() == ErrorCode.NOT_FOUND) {
                                 callback.accept(false);
                             } else {
                                 environment.schedule(
                                         lookupBackoff.nextDelay(),
-                                        () -> attemptLookup(
-                                                tap, lookupBackoff, attemptIndex + 1, unsupportedCount, callback));
+                                        () -> attemptLookup(tap, lookupBackoff, attemptIndex + 1, callback));
                             }
                         });
     }
@@ -139,31 +129,18 @@ final class AcceptanceRecorder {
                         CALL_TIMEOUT,
                         result -> {
                             isCallPending = false;
-                            int unsupportedCount = oldest.getValue().unsupportedCount() + countUnsupported(result);
-                            if (result instanceof CallResult.Success<Empty>
-                                    || unsupportedCount == MAX_UNSUPPORTED_COUNT) {
+
+                            if (result instanceof CallResult.Success<Empty>) {
                                 backoff.reset();
                                 failureCount = 0;
                                 removeAcceptance(oldest.getKey());
                             } else {
                                 failureCount++;
-                                // An outdated gateway answers at once and is not overloaded, so the next one is asked
-                                // without a delay.
                                 retryMillis = environment.getMonotonicMillis()
-                                        + (countUnsupported(result) == 0
-                                                ? backoff.nextDelay().toMillis()
-                                                : 0);
-                                pendingByIntentId.replace(
-                                        oldest.getKey(), new Acceptance(tap, retryMillis, unsupportedCount));
+                                        + backoff.nextDelay().toMillis();
                             }
                             scheduleNote();
                         });
-    }
-
-    private static int countUnsupported(CallResult<Empty> result) {
-        return result instanceof CallResult.Failure<Empty> failure && failure.code() == ErrorCode.UNKNOWN_METHOD
-                ? 1
-                : 0;
     }
 
     private Backoff createBackoff(Duration maxDelay) {

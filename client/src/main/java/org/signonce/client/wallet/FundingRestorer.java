@@ -3,6 +3,7 @@ package org.signonce.client.wallet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.NetworkParameters;
@@ -13,7 +14,6 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.Signature;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
 /** Copies the fundings that a key made outside its wallet's log from the ledger, and answers their repetition. */
@@ -23,20 +23,19 @@ final class FundingRestorer {
 
     private final WalletContext context;
     private final WalletStore store;
-    private CompletableFuture<Boolean> lastRead = CompletableFuture.completedFuture(false);
+    private @Nullable CompletableFuture<Void> lastRead;
 
     FundingRestorer(WalletContext context) {
         this.context = context;
         this.store = context.store();
     }
 
-    /** Completes with false if the ledger is not upgraded, and so lists no fundings yet. */
-    CompletableFuture<Boolean> readFundings() {
-        if (lastRead.isCompletedExceptionally() || !lastRead.getNow(true)) {
+    CompletableFuture<Void> readFundings() {
+        if (lastRead == null || lastRead.isCompletedExceptionally()) {
             lastRead = readPages(Long.MAX_VALUE, MAX_PAGE_COUNT);
         }
         // A wallet that knows of no other store of its key also funds while the ledger's history is unavailable.
-        return store.state.lacksEarlierTransfers ? lastRead : lastRead.exceptionally(_ -> false);
+        return store.state.lacksEarlierTransfers ? lastRead : lastRead.exceptionally(_ -> null);
     }
 
     /** Returns the lock of the earlier funding with {@code nonce}, or an empty value if there is none. */
@@ -49,18 +48,14 @@ final class FundingRestorer {
                         .orElseThrow(() -> RequestTable.createReuseError(requestKey)));
     }
 
-    private CompletableFuture<Boolean> readPages(long maxIndex, int remainingPageCount) {
+    private CompletableFuture<Void> readPages(long maxIndex, int remainingPageCount) {
         if (maxIndex == 0 || remainingPageCount == 0) {
-            return CompletableFuture.completedFuture(true);
+            return CompletableFuture.completedFuture(null);
         }
         var query = new MovementQuery(store.state.owner, 0, Long.MAX_VALUE, maxIndex, MovementQuery.MAX_LIMIT);
         return Futures.<CallResult<FundingPage>>capture(
                         callback -> context.ledger().readFundings(query, callback))
                 .thenCompose(result -> {
-                    if (result instanceof CallResult.Failure<FundingPage> failure
-                            && failure.code() == ErrorCode.UNKNOWN_METHOD) {
-                        return CompletableFuture.completedFuture(false);
-                    }
                     FundingPage page = result.getOrThrow();
                     page.fundings().forEach(store.history::appendFunding);
                     return readPages(page.nextMaxIndex(), remainingPageCount - 1);

@@ -14,7 +14,6 @@ import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.Hash;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
 /** Asks the ledger for a wallet's returns and signed lock proofs, and keeps the calls open that notify it of new funds. */
@@ -37,8 +36,7 @@ final class FundsWatcher {
         Map<Integer, Funds> answers = new TreeMap<>();
         return Futures.collect(committeeIds.stream()
                         .map(id -> queryFunds(createQuery(id, 0))
-                                .thenAccept(result ->
-                                        answers.put(id, getIfSupported(result).orElse(NO_FUNDS))))
+                                .thenAccept(result -> answers.put(id, result.getOrThrow())))
                         .toList())
                 .thenApply(_ -> answers);
     }
@@ -59,7 +57,7 @@ final class FundsWatcher {
                                 callback -> context.ledger().proveLocks(entry.getKey(), entry.getValue(), callback)))
                         .toList())
                 .thenApply(results -> results.stream()
-                        .flatMap(result -> getIfSupported(result).orElse(List.of()).stream())
+                        .flatMap(result -> result.getOrThrow().stream())
                         .flatMap(Optional::stream)
                         .toList());
     }
@@ -131,12 +129,5 @@ final class FundsWatcher {
     private boolean hasSignedProof(Lock lock) {
         HeldLock held = state.locks.get(lock.computeId(state.networkId));
         return held != null && held.hasSignedProof();
-    }
-
-    /** Instant funds stay off until the ledger is upgraded. */
-    private static <R> Optional<R> getIfSupported(CallResult<R> result) {
-        return result instanceof CallResult.Failure<R> failure && failure.code() == ErrorCode.UNKNOWN_METHOD
-                ? Optional.empty()
-                : Optional.of(result.getOrThrow());
     }
 }

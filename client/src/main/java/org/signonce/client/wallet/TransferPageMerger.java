@@ -4,7 +4,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -14,23 +13,21 @@ import org.signonce.protocol.api.ledger.TransferPage;
 /**
  * Applies the pages of several partitions in the order of their last batch, because a full history evicts what was added first.
  *
- * @param reader returns a partition's page after the one that was applied last, or an empty value if it lists no transfers
+ * @param reader returns a partition's page after the one that was applied last
  */
 record TransferPageMerger(
-        IntFunction<CompletableFuture<Optional<TransferPage>>> reader, BiConsumer<Integer, TransferPage> consumer) {
-    /** Completes with whether every partition lists transfers. */
-    CompletableFuture<Boolean> mergePartitions(List<Integer> partitions) {
-        return readPages(partitions, new TreeMap<>(), true);
+        IntFunction<CompletableFuture<TransferPage>> reader, BiConsumer<Integer, TransferPage> consumer) {
+
+    CompletableFuture<Void> mergePartitions(List<Integer> partitions) {
+        return readPages(partitions, new TreeMap<>());
     }
 
-    private CompletableFuture<Boolean> readPages(
-            List<Integer> partitions, Map<Integer, TransferPage> pagesByPartition, boolean wasListed) {
+    private CompletableFuture<Void> readPages(List<Integer> partitions, Map<Integer, TransferPage> pagesByPartition) {
         return Futures.collect(partitions.stream()
-                        .map(partition -> reader.apply(partition)
-                                .thenAccept(result -> result.ifPresent(page -> pagesByPartition.put(partition, page))))
+                        .map(partition ->
+                                reader.apply(partition).thenAccept(page -> pagesByPartition.put(partition, page)))
                         .toList())
                 .thenCompose(_ -> {
-                    boolean isListed = wasListed && pagesByPartition.keySet().containsAll(partitions);
                     while (!pagesByPartition.isEmpty()) {
                         Map.Entry<Integer, TransferPage> oldest = Map.Entry.copyOf(Collections.min(
                                 pagesByPartition.entrySet(),
@@ -39,10 +36,10 @@ record TransferPageMerger(
                         pagesByPartition.remove(oldest.getKey());
                         consumer.accept(oldest.getKey(), oldest.getValue());
                         if (oldest.getValue().hasMore()) {
-                            return readPages(List.of(oldest.getKey()), pagesByPartition, isListed);
+                            return readPages(List.of(oldest.getKey()), pagesByPartition);
                         }
                     }
-                    return CompletableFuture.completedFuture(isListed);
+                    return CompletableFuture.completedFuture(null);
                 });
     }
 }

@@ -4,13 +4,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.TransferPage;
 import org.signonce.protocol.api.ledger.TransferQuery;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
@@ -32,8 +30,6 @@ final class TransferRestorer {
 
     /** A checkpoint holds every tracked spend, so a short read of the wallet's own spends writes none. */
     private boolean needsCheckpoint;
-
-    private boolean isLedgerUpgraded = true;
 
     TransferRestorer(WalletContext context, FundingRestorer fundings) {
         this.fundings = fundings;
@@ -80,7 +76,7 @@ final class TransferRestorer {
 
     /** Returns whether the ledger lists transfers that the store is known to lack. */
     boolean isIncomplete() {
-        return state.lacksEarlierTransfers && isLedgerUpgraded;
+        return state.lacksEarlierTransfers;
     }
 
     private void beginRead(boolean followsRefresh) {
@@ -100,7 +96,7 @@ final class TransferRestorer {
         return CompletableFuture.anyOf(lastRead.exceptionally(_ -> false), lastReadTimeout);
     }
 
-    /** Completes with false if a later read may find a further transfer. A ledger that is not upgraded lists none. */
+    /** Completes with false if a later read may find a further transfer.  */
     CompletableFuture<Boolean> awaitRead() {
         return lastRead;
     }
@@ -122,17 +118,16 @@ final class TransferRestorer {
                 .map(committeeId -> context.ledger().getRouting().getLockPartition(committeeId, state.owner))
                 .distinct()
                 .toList();
-        return Futures.collect(List.of(
-                        followsRefresh ? fundings.readFundings() : CompletableFuture.completedFuture(true),
-                        new TransferPageMerger(this::readPage, this::applyPage).mergePartitions(partitions)))
-                .thenCompose(results -> pendingRecords
-                        .thenCompose(_ -> context.store().history.commitRecords())
-                        .thenApply(_ -> !results.contains(false)))
-                .thenApply(isListed -> {
+        return CompletableFuture.allOf(
+                        followsRefresh ? fundings.readFundings() : CompletableFuture.completedFuture(null),
+                        new TransferPageMerger(this::readPage, this::applyPage).mergePartitions(partitions))
+                .thenCompose(_ -> pendingRecords)
+                .thenCompose(_ -> context.store().history.commitRecords())
+                .thenApply(_ -> {
                     boolean isLastRead = isSettled && foreignOffsetCount == state.foreignOffsetCount;
-                    isLedgerUpgraded = isListed;
+
                     needsCheckpoint |= state.lacksEarlierTransfers;
-                    state.lacksEarlierTransfers &= !(isLastRead && isListed);
+                    state.lacksEarlierTransfers &= !isLastRead;
                     state.nextTransferHeight = partitions.stream()
                             .mapToLong(partition -> getNextPosition(partition).height())
                             .min()
@@ -141,7 +136,7 @@ final class TransferRestorer {
                         needsCheckpoint = false;
                         context.store().saveCheckpoint();
                     }
-                    return isLastRead || !isListed;
+                    return isLastRead;
                 });
     }
 
@@ -171,15 +166,11 @@ final class TransferRestorer {
         }
     }
 
-    /** Returns an empty value if the partition is not upgraded, and so lists no transfers yet. */
-    private CompletableFuture<Optional<TransferPage>> readPage(int partition) {
+    private CompletableFuture<TransferPage> readPage(int partition) {
         var query = new TransferQuery(state.owner, getNextPosition(partition));
         return Futures.<CallResult<TransferPage>>capture(
                         callback -> context.ledger().readTransfers(partition, query, callback))
-                .thenApply(result -> result instanceof CallResult.Failure<TransferPage> failure
-                                && failure.code() == ErrorCode.UNKNOWN_METHOD
-                        ? Optional.empty()
-                        : Optional.of(result.getOrThrow()));
+                .thenApply(CallResult::getOrThrow);
     }
 
     private void applyPage(int partition, TransferPage page) {

@@ -20,14 +20,14 @@ class TransferPageMergerTest {
                 List.of(4L, 8L).iterator());
         List<Long> appliedHeights = new ArrayList<>();
         var merger = new TransferPageMerger(
-                partition -> CompletableFuture.completedFuture(Optional.of(new TransferPage(
+                partition -> CompletableFuture.completedFuture(new TransferPage(
                         List.of(),
                         PaymentEvent.Position.createStartOfBatch(
                                 endHeights.get(partition).next()),
-                        endHeights.get(partition).hasNext()))),
+                        endHeights.get(partition).hasNext())),
                 (_, page) -> appliedHeights.add(page.next().height()));
 
-        assertThat(merger.mergePartitions(List.of(0, 1, 2))).isCompletedWithValue(true);
+        assertThat(merger.mergePartitions(List.of(0, 1, 2))).isCompleted();
         assertThat(appliedHeights).containsExactly(1L, 2L, 4L, 6L, 8L, 9L);
     }
 }

@@ -66,7 +66,7 @@ public final class OperatorAnnouncer {
         if (ledgerAnswers.isEmpty() && agreedAnswers.isEmpty()) {
             throw new CallFailedException(
                     ErrorCode.UNAVAILABLE,
-                    "neither the ledger nor %d agreeing nodes of %s answer; check the network, and that they are upgraded"
+                    "neither the ledger nor %d agreeing nodes of %s answer; check the network"
                             .formatted(requiredCount, session.organization));
         }
         adoptNewest(agreedAnswers);
@@ -283,9 +283,7 @@ public final class OperatorAnnouncer {
         List<String> outdated = new ArrayList<>();
         fetchAnnouncements(nodes).forEach((node, result) -> {
             if (result instanceof CallResult.Failure<?> failure) {
-                if (failure.code() == ErrorCode.UNKNOWN_METHOD) {
-                    outdated.add(node + ", which needs an upgrade");
-                } else if (!hasDelayElapsed) {
+                if (!hasDelayElapsed) {
                     outdated.add(failure.message());
                 }
             } else if (result.getOrThrow()

@@ -20,7 +20,6 @@ import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.Access;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.config.ConfigException;
@@ -135,9 +134,7 @@ public final class KeyRevocationService {
                             return;
                         }
                     }
-                    boolean storesNoList = result instanceof CallResult.Failure<?> failure
-                            && failure.code() == ErrorCode.UNKNOWN_METHOD;
-                    callback.accept(storesNoList ? new CallResult.Success<>(received) : result.map(_ -> received));
+                    callback.accept(result.map(_ -> received));
                 });
     }
 

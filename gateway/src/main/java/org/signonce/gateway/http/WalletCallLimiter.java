@@ -38,8 +38,8 @@ final class WalletCallLimiter {
     private static final int LOCKS_PER_WEIGHT = 32;
 
     /** Among these, the ledger itself fails the one that would wait longest. */
-    private static final Set<Integer> LONG_POLL_IDS = Set.of(
-            LedgerMethods.GET_STATUS.id(), LedgerMethods.POLL_EVIDENCE.id(), LedgerMethods.POLL_DOUBLE_VOTES.id());
+    private static final Set<Integer> LONG_POLL_IDS =
+            Set.of(LedgerMethods.GET_STATUS.id(), LedgerMethods.POLL_EVIDENCE.id());
 
     private final Environment environment;
     private final NetworkId networkId;

@@ -269,10 +269,7 @@ final class PartitionFollower {
             }
             SpendRecord spend = spends.get(index);
             for (SpendRecord consumed : ReleasedRecords.createConsumedRecords(
-                    context.table(),
-                    spend.ranges().getFirst(),
-                    spend.spendId(),
-                    context.formatGate().isEnabled())) {
+                    context.table(), spend.ranges().getFirst(), spend.spendId())) {
                 context.table().addSpend(consumed, timeSeconds);
                 records.add(consumed);
             }

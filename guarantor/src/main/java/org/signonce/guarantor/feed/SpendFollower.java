@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.signonce.guarantor.member.RecordFormatGate;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
 import org.signonce.guarantor.store.RecordTable;
@@ -30,7 +29,6 @@ public final class SpendFollower {
             NetworkDirectory directory,
             PublicKey operator,
             RecordTable table,
-            RecordFormatGate formatGate,
             ProgressTable progress,
             Counter recordCounter) {}
 
@@ -44,15 +42,13 @@ public final class SpendFollower {
             NetworkDirectory directory,
             PublicKey operator,
             RecordTable table,
-            ReplicaSet replicas,
-            RecordFormatGate formatGate) {
+            ReplicaSet replicas) {
         Counter recordCounter = environment
                 .getMetrics()
                 .getCounter(
                         "signonce_guarantor_followed_records_total",
                         "Records written for settled spends without a recent vote.");
-        this.context =
-                new Context(environment, directory, operator, table, formatGate, new ProgressTable(), recordCounter);
+        this.context = new Context(environment, directory, operator, table, new ProgressTable(), recordCounter);
         this.replicas = replicas;
         directory.committees().stream()
                 .filter(committee -> !SpendFeedMethods.isFollowed(committee))

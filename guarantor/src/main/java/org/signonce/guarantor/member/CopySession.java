@@ -5,11 +5,9 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
-import org.signonce.guarantor.store.PageRepair;
 import org.signonce.guarantor.store.RangeSummary;
 import org.signonce.guarantor.store.ScanCursor;
 import org.signonce.protocol.rpc.ErrorCode;
-import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.CallResult;
@@ -85,11 +83,6 @@ final class CopySession {
     }
 
     private void readPage() {
-        readPage(MemberMethods.READ_PAGE);
-    }
-
-    private void readPage(Method<LockPageRequest, LockPageResponse> method) {
-        boolean needsRepair = method.equals(MemberMethods.READ_UNREPAIRED_PAGE);
         reading = !closed;
         if (closed) {
             return;
@@ -97,23 +90,23 @@ final class CopySession {
         long startNanos = environment.getMonotonicNanos();
         LockPageRequest pageRequest =
                 new LockPageRequest(request.parent(), request.range(), afterSequence, cursor, store.getFloorMillis());
-        environment.getNetwork().call(request.source().endpoint(), method, pageRequest, PAGE_TIMEOUT, result -> {
-            reading = false;
-            switch (result) {
-                case CallResult.Success<LockPageResponse> success ->
-                    handlePage(success.value(), needsRepair, startNanos);
-                case CallResult.Failure<LockPageResponse> failure
-                when failure.code() == ErrorCode.UNKNOWN_METHOD && !needsRepair ->
-                    readPage(MemberMethods.READ_UNREPAIRED_PAGE);
-                case CallResult.Failure<LockPageResponse> failure ->
-                    failStep(
-                            failure.code(),
-                            "cannot read from %s: %s".formatted(request.source().nodeId(), failure.message()));
-            }
-        });
+        environment
+                .getNetwork()
+                .call(request.source().endpoint(), MemberMethods.READ_PAGE, pageRequest, PAGE_TIMEOUT, result -> {
+                    reading = false;
+                    switch (result) {
+                        case CallResult.Success<LockPageResponse> success -> handlePage(success.value(), startNanos);
+
+                        case CallResult.Failure<LockPageResponse> failure ->
+                            failStep(
+                                    failure.code(),
+                                    "cannot read from %s: %s"
+                                            .formatted(request.source().nodeId(), failure.message()));
+                    }
+                });
     }
 
-    private void handlePage(LockPageResponse response, boolean needsRepair, long startNanos) {
+    private void handlePage(LockPageResponse response, long startNanos) {
         if (closed) {
             return;
         }
@@ -139,10 +132,7 @@ final class CopySession {
             passStartState = response.state();
             passBytes = 0;
         }
-        LogEntry.Page locks = needsRepair
-                ? PageRepair.repairPage(
-                        store.getTable().getNetworkId(), response.page().locks())
-                : response.page().locks();
+        LogEntry.Page locks = response.page().locks();
         // Logged even if it changes nothing: the table may cover more than a replay of the log would.
         store.write(locks);
         if (!store.getTable().containsPage(locks)) {

@@ -35,14 +35,13 @@ public final class ExpiryService {
             GuarantorConfig config,
             NetworkDirectory directory,
             LockStore store,
-            ReplicaSet replicas,
-            RecordFormatGate formatGate) {
+            ReplicaSet replicas) {
         this.environment = environment;
         this.budget = new UnsettledRecordBudget(store.getTable(), config.maxUnsettledRecords(), config.maxTableBytes());
         this.store = store;
         this.replicas = replicas;
         this.ledger = new LedgerClient(environment, directory);
-        this.settler = new LockSettler(environment, config, directory, store, replicas, formatGate);
+        this.settler = new LockSettler(environment, config, directory, store, replicas);
         this.partitionCount = directory.ledgerPartitions().size();
         this.roundInterval = Duration.ofMillis(
                 Math.max(MIN_ROUND_INTERVAL_MILLIS, directory.parameters().batchIntervalMillis()));

@@ -41,7 +41,7 @@ final class LockSettler {
     private final LockStore store;
     private final RecordTable table;
     private final ReplicaSet replicas;
-    private final RecordFormatGate formatGate;
+
     private final LedgerClient ledger;
     private final boolean hasLedger;
     private final Duration replicationTimeout;
@@ -51,13 +51,12 @@ final class LockSettler {
             GuarantorConfig config,
             NetworkDirectory directory,
             LockStore store,
-            ReplicaSet replicas,
-            RecordFormatGate formatGate) {
+            ReplicaSet replicas) {
         this.environment = environment;
         this.store = store;
         this.table = store.getTable();
         this.replicas = replicas;
-        this.formatGate = formatGate;
+
         this.ledger = new LedgerClient(environment, directory, Duration.ZERO);
         this.hasLedger = !directory.ledgerPartitions().isEmpty();
         this.replicationTimeout = Duration.ofMillis(config.replicationTimeoutMillis());
@@ -124,9 +123,7 @@ final class LockSettler {
         }
         var entry = new LogEntry.Settlements(LockStore.getTimeSeconds(environment), settlements);
         table.applySettlements(entry);
-        if (!formatGate.isEnabled()) {
-            return List.of();
-        }
+
         if (!settlements.isEmpty()) {
             // Without the entry, a replay would hold every record of the log at once.
             store.append(entry);

@@ -3,12 +3,14 @@ package org.signonce.guarantor.member;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardMap;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 
-/** The methods that the nodes of one operator call on one another. Each is idempotent. */
+/** The methods that the nodes of one operator call on one another. Each is idempotent. ID 114 is retired. */
 public final class MemberMethods {
     public static final Method<Empty, NodeStatus> STATUS =
             createMethod(110, "status", Empty.CODEC, Codec.of(NodeStatus::readFrom));
@@ -29,9 +31,9 @@ public final class MemberMethods {
     public static final Method<LockPageRequest, LockPageResponse> READ_PAGE = createMethod(
             129, "read_page_v2", Codec.of(LockPageRequest::readFrom), Codec.of(LockPageResponse::readFrom));
 
-    /** The same between a node before 0.4.0 and any other. The caller must repair the page. */
-    public static final Method<LockPageRequest, LockPageResponse> READ_UNREPAIRED_PAGE =
-            createMethod(114, "read_page", READ_PAGE.requestCodec(), READ_PAGE.responseCodec());
+    /** A node of 0.4.0 writes mark bits, settlement entries and closed locks only after a peer has answered true. */
+    public static final Method<Empty, Boolean> GET_FORMAT_STATE = createMethod(
+            125, "get_format_state", Empty.CODEC, new Codec<>(ByteWriter::writeBoolean, ByteReader::readBoolean));
 
     /** Makes a new member copy records for a bounded time; the next call resumes the copy. */
     public static final Method<CopyRequest, CopyResponse> COPY =

@@ -1,13 +1,11 @@
 package org.signonce.guarantor.member;
 
-import java.util.function.UnaryOperator;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.map.ShardId;
 import org.signonce.guarantor.store.LockPage;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
-import org.signonce.guarantor.store.PageRepair;
 import org.signonce.guarantor.store.RangeSummary;
 import org.signonce.guarantor.store.RecordTable;
 import org.signonce.protocol.codec.Empty;
@@ -39,12 +37,8 @@ public final class MemberService {
         network.register(MemberMethods.SETTLE, (_, request, responder) -> handleSettle(request, responder));
         network.register(MemberMethods.INSPECT, (_, shard, responder) -> responder.respond(replicas.getState(shard)));
         network.register(MemberMethods.SEAL, (_, shard, responder) -> responder.respond(replicas.seal(shard)));
-        network.register(
-                MemberMethods.READ_PAGE,
-                (_, request, responder) -> responder.respond(readPage(request, UnaryOperator.identity())));
-        network.register(
-                MemberMethods.READ_UNREPAIRED_PAGE,
-                (_, request, responder) -> responder.respond(readPage(request, this::downgradePage)));
+        network.register(MemberMethods.READ_PAGE, (_, request, responder) -> responder.respond(readPage(request)));
+        network.register(MemberMethods.GET_FORMAT_STATE, (_, _, responder) -> responder.respond(true));
         network.register(
                 MemberMethods.COPY,
                 (_, request, responder) -> replicas.getCopySessions().runStep(request, responder));
@@ -95,11 +89,7 @@ public final class MemberService {
                 "%s is not an unsealed member of shard %s".formatted(replicas.getSelf(), shardId));
     }
 
-    private LockPage downgradePage(LockPage page) {
-        return new LockPage(PageRepair.downgradePage(store.getTable().getNetworkId(), page.locks()), page.next());
-    }
-
-    private LockPageResponse readPage(LockPageRequest request, UnaryOperator<LockPage> converter) {
+    private LockPageResponse readPage(LockPageRequest request) {
         MemberState state = replicas.getState(request.parent());
         RecordTable table = store.getTable();
         int pageBytes = config.pageBytes() * (state == MemberState.SERVING ? 1 : GuarantorConfig.SEALED_PAGE_FACTOR);
@@ -107,7 +97,7 @@ public final class MemberService {
         RangeSummary summary = page.next() == null && state != MemberState.SERVING
                 ? table.summarize(request.range(), Math.max(request.floorMillis(), store.getFloorMillis()))
                 : null;
-        return new LockPageResponse(replicas.getSelf(), state, table.getSequence(), converter.apply(page), summary);
+        return new LockPageResponse(replicas.getSelf(), state, table.getSequence(), page, summary);
     }
 
     private void handleInstall(InstallRequest request, Responder<Member> responder) {

@@ -241,17 +241,6 @@ public final class LockState {
         return true;
     }
 
-    /** Turns the blocked records into intervals, and returns whether there were any. */
-    boolean coalesceBlockedRecords() {
-        return getMaxStatus() == BLOCKED
-                && coalesceRecords(
-                        IntStream.range(0, recordCount)
-                                .filter(index -> get(index, STATUS) == BLOCKED)
-                                .collect(BitSet::new, BitSet::set, BitSet::or),
-                        IntervalSet.EMPTY,
-                        (_, _) -> true);
-    }
-
     /** Absorbs every record and gap below the highest interval, and returns whether the state changed. */
     boolean extendHighestIntervalToZero() {
         return getIntervalCount() > 0 && addInterval(0, intervals.getHighestEnd());

@@ -1,6 +1,5 @@
 package org.signonce.guarantor.store;
 
-import java.util.function.Predicate;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.NetworkId;
 
@@ -9,21 +8,12 @@ import org.signonce.protocol.crypto.NetworkId;
  * lowest signed coins, and then record other spends of them. Such a lock looks like an intact one, and a node of 0.2.0 may
  * have copied it. Intervals never shrink, so every omitted coin lies below the lock's highest interval.
  */
-public final class PageRepair {
+final class PageRepair {
     private PageRepair() {}
 
     /** Returns {@code page} with the highest interval of each lock extended down to coin 0. */
-    public static LogEntry.Page repairPage(NetworkId networkId, LogEntry.Page page) {
-        return rewriteLocks(networkId, page, LockState::extendHighestIntervalToZero);
-    }
+    static LogEntry.Page repairPage(NetworkId networkId, LogEntry.Page page) {
 
-    /** Returns {@code page} in the format before 0.4.0, which has intervals instead of blocked records. */
-    public static LogEntry.Page downgradePage(NetworkId networkId, LogEntry.Page page) {
-        return rewriteLocks(networkId, page, LockState::coalesceBlockedRecords);
-    }
-
-    /** Applies {@code change}, which returns whether it changed its argument, to each lock of {@code page}. */
-    private static LogEntry.Page rewriteLocks(NetworkId networkId, LogEntry.Page page, Predicate<LockState> change) {
         if (!(page instanceof LogEntry.Locks locks)) {
             return page;
         }
@@ -31,7 +21,7 @@ public final class PageRepair {
         ByteWriter value = new ByteWriter();
         LockState state = new LockState();
         for (PageLock lock : PageLock.listLocks(networkId, locks)) {
-            if (change.test(lock.readState(networkId, state))) {
+            if (lock.readState(networkId, state).extendHighestIntervalToZero()) {
                 state.write(value.reset());
                 content.write(new PageLock(
                         lock.key(),

@@ -47,11 +47,10 @@ public final class ReleasedRecords {
      * spendId}. A union would turn each overlapping record into an interval, whose other coins could never be released. So
      * a release only marks the records of spends, and a settled spend leaves {@code RELEASED} records as they are.
      */
-    public static List<SpendRecord> createConsumedRecords(
-            RecordTable table, SpendRecord.Range range, Hash spendId, boolean usesMarkBit) {
+    public static List<SpendRecord> createConsumedRecords(RecordTable table, SpendRecord.Range range, Hash spendId) {
         boolean isRelease = spendId.equals(Statement.RELEASED);
         LockState state = table.findConflictingLock(range, spendId);
-        if (state == null || (isRelease && !usesMarkBit)) {
+        if (state == null) {
             return List.of(new SpendRecord(spendId, List.of(range)));
         }
         List<SpendRecord> records = new ArrayList<>();

@@ -12,7 +12,6 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.feed.SpendFollower;
-import org.signonce.guarantor.member.RecordFormatGate;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
 import org.signonce.guarantor.store.LockState;
@@ -53,7 +52,7 @@ public final class VoteService {
     private final ReplicaSet replicas;
     private final SpendFollower follower;
     private final ValidationQueue validationQueue;
-    private final RecordFormatGate formatGate;
+
     private final LockAdmission admission;
     private final Counter voteCounter;
     private final Map<RefusalCode, Counter> refusalCounters = new EnumMap<>(RefusalCode.class);
@@ -98,8 +97,7 @@ public final class VoteService {
             SigningKey operatorKey,
             LockStore store,
             ReplicaSet replicas,
-            SpendFollower follower,
-            RecordFormatGate formatGate) {
+            SpendFollower follower) {
         this.environment = environment;
         this.parameters = directory.parameters();
         this.operatorKey = operatorKey;
@@ -107,7 +105,7 @@ public final class VoteService {
         this.replicas = replicas;
         this.follower = follower;
         this.validationQueue = new ValidationQueue(environment, config, parameters);
-        this.formatGate = formatGate;
+
         this.admission = new LockAdmission(directory, operatorKey.getPublicKey(), store);
         Metrics metrics = environment.getMetrics();
         this.voteCounter = metrics.getCounter("signonce_guarantor_votes_total", "Votes cast.");
@@ -308,10 +306,9 @@ public final class VoteService {
             List<SpendRecord> spends,
             Set<SpendRecord> refusingRecords) {
         if (refusal == null) {
-            for (SpendRecord marked : ReversalMarks.createMarkedRecords(spend, formatGate.isEnabled())) {
-                store.getTable().addSpend(marked, LockStore.getTimeSeconds(environment));
-                spends.add(marked);
-            }
+            var marked = new SpendRecord(spend.spendId(), spend.ranges(), /* isMarked= */ true);
+            store.getTable().addSpend(marked, LockStore.getTimeSeconds(environment));
+            spends.add(marked);
         } else if (refusal.code() == RefusalCode.CONFLICT) {
             recordClosedCoins(spend, lockNumbers);
             refusingRecords.add(Objects.requireNonNull(store.getTable().findRefusingRecord(spend)));

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.Statement;
-import org.signonce.protocol.api.guarantor.RecordedRange;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
@@ -38,14 +37,6 @@ class RecordUnionTest {
             }
             assertThat(state.getCoveredAmount()).isEqualTo(coveredAmount);
             assertOnlyUncontestedSpendsGetVotes(state, entries);
-
-            state.coalesceBlockedRecords();
-            assertThat(state.getCoveredAmount()).isEqualTo(coveredAmount);
-            assertOnlyUncontestedSpendsGetVotes(state, entries);
-            for (RecordedRange range : state.listRanges(0, COIN_COUNT, COIN_COUNT)) {
-                assertThat(range.spendId() != null && state.conflictsWith(range.start(), range.end(), range.spendId()))
-                        .isFalse();
-            }
         }
     }
 

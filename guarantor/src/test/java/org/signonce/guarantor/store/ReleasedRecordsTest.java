@@ -20,7 +20,7 @@ class ReleasedRecordsTest {
         table.addSpend(new SpendRecord(FAILED_SPEND_ID, List.of(createRange(0, 100))), 1_000);
         assertThat(ReleasedRecords.listEntries(table, createRange(0, 90))).isNotEmpty();
 
-        ReleasedRecords.createConsumedRecords(table, createRange(90, 120), SETTLED_SPEND_ID, /* usesMarkBit= */ true)
+        ReleasedRecords.createConsumedRecords(table, createRange(90, 120), SETTLED_SPEND_ID)
                 .forEach(record -> table.addSpend(record, 1_001));
 
         assertThat(ReleasedRecords.listEntries(table, createRange(0, 90)))

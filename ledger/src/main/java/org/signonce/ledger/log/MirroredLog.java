@@ -297,13 +297,14 @@ public final class MirroredLog {
             startSending(session.token(), session.tail().endPosition());
             return;
         }
-        environment.getNetwork().call(target, MirrorMethods.SKIP, request, CALL_TIMEOUT, result -> {
-            if (result instanceof CallResult.Failure<Long> failure && failure.code() == ErrorCode.UNKNOWN_METHOD) {
-                startSending(session.token(), session.tail().endPosition());
-            } else {
-                handleResult(target, result, position -> startSending(session.token(), position));
-            }
-        });
+        environment
+                .getNetwork()
+                .call(
+                        target,
+                        MirrorMethods.SKIP,
+                        request,
+                        CALL_TIMEOUT,
+                        result -> handleResult(target, result, position -> startSending(session.token(), position)));
     }
 
     private void fetchRecords(Endpoint target, MirrorMethods.Session session, Recovery running) {

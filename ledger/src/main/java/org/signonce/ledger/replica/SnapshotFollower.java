@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogMirror;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -74,8 +73,8 @@ public final class SnapshotFollower {
                             switch (result) {
                                 case CallResult.Success<SnapshotMethods.PeerStatus>(
                                         SnapshotMethods.PeerStatus status) -> maybeCopy(status.head());
-                                case CallResult.Failure<SnapshotMethods.PeerStatus> failure ->
-                                    schedulePoll(failure.code() == ErrorCode.UNKNOWN_METHOD);
+                                case CallResult.Failure<SnapshotMethods.PeerStatus> _ ->
+                                    schedulePoll(/* isCurrent= */ false);
                             }
                         });
     }

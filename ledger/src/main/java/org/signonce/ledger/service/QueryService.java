@@ -68,7 +68,7 @@ public final class QueryService {
     private final MigrationPacer migrationPacer = new MigrationPacer();
     private final LongPolls statusPolls;
     private final LongPolls evidencePolls;
-    private final LongPolls doubleVotePolls;
+
     private final Counter overloadCounter;
 
     public QueryService(Environment environment, Partition partition, SubmissionQueue submissions) {
@@ -85,8 +85,7 @@ public final class QueryService {
                 environment, () -> partition.getView().getArchive().getSealedHeight());
         evidencePolls = new LongPolls(
                 environment, () -> partition.getView().getEvidenceFeed().getSize() - 1L);
-        doubleVotePolls = new LongPolls(
-                environment, () -> partition.getView().getEvidenceFeed().getDoubleVoteCount() - 1L);
+
         overloadCounter = environment
                 .getMetrics()
                 .getCounter(
@@ -104,7 +103,6 @@ public final class QueryService {
         partition.addChangeListener(_ -> {
             statusPolls.wakeSatisfied();
             evidencePolls.wakeSatisfied();
-            doubleVotePolls.wakeSatisfied();
         });
         // Receivers need the time to keep accepting, so it bypasses the query limits.
         environment.getNetwork().register(LedgerMethods.GET_TIME, (_, nonce, responder) -> sendTime(nonce, responder));
@@ -182,21 +180,18 @@ public final class QueryService {
                 });
             }
         });
-        serveEvidence(LedgerMethods.POLL_EVIDENCE, evidencePolls, /* isDoubleVotesOnly= */ false);
-        serveEvidence(LedgerMethods.POLL_DOUBLE_VOTES, doubleVotePolls, /* isDoubleVotesOnly= */ true);
+        serveEvidence();
     }
 
-    private void serveEvidence(Method<Long, List<Evidence>> method, LongPolls polls, boolean isDoubleVotesOnly) {
+    private void serveEvidence() {
         AsyncQuery<Long, List<Evidence>> query = (firstIndex, reply) -> loader.query(
-                () -> new CallResult.Success<>(partition
-                        .getView()
-                        .getEvidenceFeed()
-                        .read(firstIndex, LedgerMethods.MAX_QUERY_ITEMS, isDoubleVotesOnly)),
+                () -> new CallResult.Success<>(
+                        partition.getView().getEvidenceFeed().read(firstIndex, LedgerMethods.MAX_QUERY_ITEMS)),
                 reply);
-        environment.getNetwork().register(method, (caller, firstIndex, responder) -> {
+        environment.getNetwork().register(LedgerMethods.POLL_EVIDENCE, (caller, firstIndex, responder) -> {
             if (partition.admit(responder)) {
-                polls.await(caller.connectionId(), firstIndex, responder, () -> {
-                    if (polls.isReached(firstIndex)) {
+                evidencePolls.await(caller.connectionId(), firstIndex, responder, () -> {
+                    if (evidencePolls.isReached(firstIndex)) {
                         scheduleQuery(caller, query, firstIndex, responder);
                     } else {
                         responder.respond(List.of());

@@ -95,8 +95,7 @@ final class SnapshotSelector {
                             switch (result) {
                                 case CallResult.Success<SnapshotMethods.PeerStatus>(
                                         SnapshotMethods.PeerStatus status) -> compareSnapshots(mirror, status);
-                                case CallResult.Failure<SnapshotMethods.PeerStatus> failure
-                                when failure.code() == ErrorCode.UNKNOWN_METHOD -> useOwnSnapshot();
+
                                 case CallResult.Failure<SnapshotMethods.PeerStatus> failure -> retry(failure);
                             }
                         });

@@ -28,9 +28,6 @@ public final class EvidenceFeed {
     private final OpenBatch batch;
     private LongArrayList pointers = new LongArrayList();
 
-    /** The part of {@link #pointers} that programs of version 0.2.0 can decode. */
-    private LongArrayList doubleVotePointers = new LongArrayList();
-
     EvidenceFeed(
             NetworkId networkId,
             HistoryFile history,
@@ -48,15 +45,11 @@ public final class EvidenceFeed {
         return pointers.size();
     }
 
-    public int getDoubleVoteCount() {
-        return doubleVotePointers.size();
-    }
+    public List<Evidence> read(long firstIndex, int maxCount) {
 
-    public List<Evidence> read(long firstIndex, int maxCount, boolean isDoubleVotesOnly) {
-        LongArrayList listed = isDoubleVotesOnly ? doubleVotePointers : pointers;
-        int fromIndex = (int) Math.min(firstIndex, listed.size());
+        int fromIndex = (int) Math.min(firstIndex, pointers.size());
         return DataNotLoaded.mapEach(
-                listed.subList(fromIndex, Math.min(listed.size(), fromIndex + maxCount)),
+                pointers.subList(fromIndex, Math.min(pointers.size(), fromIndex + maxCount)),
                 pointer -> Evidence.CODEC.decode(networkId, history.read(pointer)));
     }
 
@@ -70,11 +63,7 @@ public final class EvidenceFeed {
         if (decision == null) {
             decision = batch.decide(Outcome.APPLIED);
             historyIndex.put(HistoryIndex.Kind.EVIDENCE, key, decision);
-            long pointer = history.append(evidence.encode());
-            pointers.add(pointer);
-            if (evidence instanceof Evidence.DoubleVote) {
-                doubleVotePointers.add(pointer);
-            }
+            pointers.add(history.append(evidence.encode()));
             if (registry.convict(evidence)) {
                 batch.broadcast(new Credit.Conviction(evidence));
             }
@@ -98,11 +87,14 @@ public final class EvidenceFeed {
 
     void save(ByteWriter writer) {
         SnapshotParts.writePointers(writer, pointers);
-        SnapshotParts.writePointers(writer, doubleVotePointers);
+        // The format has a second list, which releases before 0.5.0 served to programs of 0.2.0.
+        SnapshotParts.writePointers(writer, new LongArrayList());
     }
 
     void restore(ByteReader reader, int rulesVersion) {
         pointers = SnapshotParts.readPointers(reader);
-        doubleVotePointers = rulesVersion >= 3 ? SnapshotParts.readPointers(reader) : new LongArrayList(pointers);
+        if (rulesVersion >= 3) {
+            SnapshotParts.readPointers(reader);
+        }
     }
 }

@@ -135,7 +135,6 @@ public final class AccessTable {
                     define(LedgerMethods.GET_REGISTRY_DETAILS, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_BOND, Kind.OPEN, ANYONE),
                     define(LedgerMethods.POLL_EVIDENCE, Kind.OPEN, ANYONE),
-                    define(LedgerMethods.POLL_DOUBLE_VOTES, Kind.OPEN, ANYONE),
                     restrict(LedgerMethods.GET_SPENT_RANGES, List.of(LOCK_OPERATOR, AUDITOR)),
                     define(LedgerMethods.GET_POLICY, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_BOND_DETAILS, Kind.OPEN, ANYONE),
@@ -179,7 +178,6 @@ public final class AccessTable {
                     define(WatchtowerMethods.REPORT_VOTES, Kind.OPEN, BEARER),
                     define(WatchtowerMethods.REPORT_STATEMENTS, Kind.OPEN, REPORT_SOURCE),
                     define(WatchtowerMethods.READ_FEED, Kind.OPEN, ANYONE),
-                    define(WatchtowerMethods.READ_DOUBLE_VOTES, Kind.OPEN, ANYONE),
                     define(WatchtowerMethods.SUBMIT_EVIDENCE, Kind.OPEN, BEARER))
             .collect(Collectors.toUnmodifiableMap(rule -> rule.method().id(), rule -> rule));
 

@@ -61,7 +61,6 @@ import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -153,18 +152,13 @@ public final class LedgerClient {
                         callback.accept(new CallResult.Success<>(receipt));
                         return;
                     }
-                    caller.callIfSupported(
+                    caller.call(
                             partition,
                             EndorsementMethods.SUBMIT_CERTIFICATES,
                             endorsement,
-                            result -> callback.accept(
-                                    result instanceof CallResult.Failure<Receipt> failure
-                                                    && failure.code() == ErrorCode.UNKNOWN_METHOD
-                                            ? new CallResult.Success<>(receipt)
-                                            : PrimaryCaller.requireValid(
-                                                            result,
-                                                            second -> second.verify(parameters, endorsement.encode()))
-                                                    .map(_ -> receipt)));
+                            result -> callback.accept(PrimaryCaller.requireValid(
+                                            result, second -> second.verify(parameters, endorsement.encode()))
+                                    .map(_ -> receipt)));
                 }));
     }
 
@@ -291,10 +285,8 @@ public final class LedgerClient {
         caller.call(partition, LedgerMethods.GET_MOVEMENTS, query, callback);
     }
 
-    /** Fails at once with {@code UNKNOWN_METHOD} if the account's partition is not upgraded. */
     public void readFundings(MovementQuery query, Consumer<CallResult<FundingPage>> callback) {
-        caller.callIfSupported(
-                routing.getAccountPartition(query.account()), LedgerMethods.READ_FUNDINGS, query, callback);
+        caller.call(routing.getAccountPartition(query.account()), LedgerMethods.READ_FUNDINGS, query, callback);
     }
 
     /** Fails with {@code NOT_FOUND} until the lock is certified or its batch has ended. */
@@ -307,9 +299,8 @@ public final class LedgerClient {
         collectLocks(new OwnerLocksRequest(committeeId, owner, null), new LinkedHashMap<>(), callback);
     }
 
-    /** Fails at once with {@code UNKNOWN_METHOD} if the partition is not upgraded. */
     public void readTransfers(int partition, TransferQuery query, Consumer<CallResult<TransferPage>> callback) {
-        caller.callIfSupported(partition, LedgerMethods.READ_TRANSFERS, query, callback);
+        caller.call(partition, LedgerMethods.READ_TRANSFERS, query, callback);
     }
 
     /** See {@link LedgerMethods#WATCH_FUNDS}. The caller verifies the proofs. */

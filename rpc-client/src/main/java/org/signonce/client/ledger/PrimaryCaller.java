@@ -61,19 +61,6 @@ final class PrimaryCaller {
                 ATTEMPT_TIMEOUT.plus(waitDuration),
                 environment.getMonotonicMillis() + retryTimeout.toMillis(),
                 createBackoff(),
-                ErrorCode::isRetryable,
-                callback);
-    }
-
-    /** Like {@link #call}, without a retry after {@code UNKNOWN_METHOD}. */
-    <Q, R> void callIfSupported(int partition, Method<Q, R> method, Q request, Consumer<CallResult<R>> callback) {
-        attemptCall(
-                routing.getPrimary(partition),
-                EncodedRequest.of(method, request),
-                ATTEMPT_TIMEOUT,
-                environment.getMonotonicMillis() + retryTimeout.toMillis(),
-                createBackoff(),
-                code -> code.isRetryable() && code != ErrorCode.UNKNOWN_METHOD,
                 callback);
     }
 
@@ -87,15 +74,14 @@ final class PrimaryCaller {
             Duration timeout,
             long deadlineMillis,
             Backoff backoff,
-            Predicate<ErrorCode> isRetried,
             Consumer<CallResult<R>> callback) {
         signer.sendQuery(endpoint, request, List.of(), timeout, result -> {
             if (result instanceof CallResult.Failure<R> failure
-                    && isRetried.test(failure.code())
+                    && failure.code().isRetryable()
                     && environment.getMonotonicMillis() < deadlineMillis) {
                 environment.schedule(
                         backoff.nextDelay(),
-                        () -> attemptCall(endpoint, request, timeout, deadlineMillis, backoff, isRetried, callback));
+                        () -> attemptCall(endpoint, request, timeout, deadlineMillis, backoff, callback));
             } else {
                 callback.accept(result);
             }

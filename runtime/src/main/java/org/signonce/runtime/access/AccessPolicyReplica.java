@@ -27,7 +27,7 @@ public final class AccessPolicyReplica implements AccessState {
     /** A node with a new disk is private until any ledger node has told it the policy. */
     private static final long JOINING_SERIAL = 0;
 
-    /** A data directory or ledger node without a policy is from a release in which every network was public. */
+    /** A data directory without a policy is from a release in which every network was public. */
     private static final long UPGRADED_SERIAL = 1;
 
     private static final long GENESIS_SERIAL = 2;
@@ -127,10 +127,8 @@ public final class AccessPolicyReplica implements AccessState {
                 .call(ledgerNode, AccessMethods.GET_ACCESS_POLICY, Empty.INSTANCE, LedgerPolling.INTERVAL, result -> {
                     if (result instanceof CallResult.Success<AccessPolicy>(AccessPolicy fetched)) {
                         mergePolicy(fetched);
-                    } else if (LedgerPolling.isAnswer(result)) {
-                        mergePolicy(createPolicy(directory, UPGRADED_SERIAL));
                     }
-                    callback.accept(LedgerPolling.isAnswer(result));
+                    callback.accept(result instanceof CallResult.Success<?>);
                 });
     }
 

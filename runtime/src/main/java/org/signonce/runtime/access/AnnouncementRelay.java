@@ -131,7 +131,7 @@ public final class AnnouncementRelay {
         for (Endpoint peer : peers) {
             table.fetchEndorsedAnnouncements(peer, result -> {
                 storeEndorsements(result);
-                if (LedgerPolling.isAnswer(result)) {
+                if (result instanceof CallResult.Success<?>) {
                     answeredPeers.add(peer);
                 }
                 if (--pendingCallCount == 0) {

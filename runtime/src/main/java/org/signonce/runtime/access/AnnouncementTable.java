@@ -120,7 +120,7 @@ public final class AnnouncementTable {
                     if (result instanceof CallResult.Success<List<OperatorAnnouncement>>(var fetched)) {
                         mergeAnnouncements(fetched);
                     }
-                    callback.accept(LedgerPolling.isAnswer(result));
+                    callback.accept(result instanceof CallResult.Success<?>);
                 });
     }
 

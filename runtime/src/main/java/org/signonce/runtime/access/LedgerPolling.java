@@ -3,13 +3,11 @@ package org.signonce.runtime.access;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
 /** Keeps a copy of state current that every ledger node holds. */
-public final class LedgerPolling {
+final class LedgerPolling {
     static final Duration INTERVAL = Duration.ofSeconds(2);
 
     private LedgerPolling() {}
@@ -21,11 +19,6 @@ public final class LedgerPolling {
             schedulePoll(
                     environment, ledgerNodes, fetcher, environment.getRandom().nextInt(ledgerNodes.size()));
         }
-    }
-
-    /** A node that lacks the method runs a release without this state, which is an answer too. */
-    public static boolean isAnswer(CallResult<?> result) {
-        return !(result instanceof CallResult.Failure<?> failure) || failure.code() == ErrorCode.UNKNOWN_METHOD;
     }
 
     private static void schedulePoll(

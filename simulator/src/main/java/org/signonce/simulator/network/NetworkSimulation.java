@@ -145,7 +145,6 @@ public final class NetworkSimulation {
         new FaultInjector(testbed, servers, startTap).start();
         new RequestFuzzer(testbed).start();
         cheater.start();
-        new MarkMonitor(testbed).start();
         testbed.repeatDuringTraffic(2_000, () -> directTerminals.getFirst().payInvoiceTwice(cheaterWallet));
         testbed.repeatDuringTraffic(150, startTap);
         testbed.repeatDuringTraffic(

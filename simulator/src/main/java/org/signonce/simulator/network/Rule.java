@@ -20,8 +20,6 @@ enum Rule {
     NAMED_REVERSAL,
     /** Below 2k - n colluders, no gateway accepts a payment after the final answer to its reversal. */
     FINAL_REVERSAL,
-    /** A mark is a bit of its spend's record, and no lock of its own, once an operator's nodes have reached one another. */
-    BOUNDED_MARKS,
     /** The retry of an accepted payment gets no final refusal, even if the ledger does not answer. */
     ACCEPTED_RETRY,
     /** A gateway group accepts one spend for each payment ID. */

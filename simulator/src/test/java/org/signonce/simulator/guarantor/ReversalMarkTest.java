@@ -6,25 +6,25 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.member.MemberMethods;
+import org.signonce.guarantor.member.ReplicateRequest;
+import org.signonce.guarantor.store.LockKey;
+import org.signonce.guarantor.store.LogEntry;
+import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
 /** An operator that has marked a spend as reversed votes for it only to complete the reversal. */
 class ReversalMarkTest extends OperatorFixture {
-    @BeforeEach
-    void awaitMarkBits() {
-        simulation.runFor(Duration.ofSeconds(3));
-    }
 
     @Test
     void refusesPlainVotesAfterTheMarkAndStillCompletesTheReversal() {
@@ -114,21 +114,21 @@ class ReversalMarkTest extends OperatorFixture {
     }
 
     @Test
-    void writesSeparateMarksUntilEveryNodeCanReadMarkBitsAndKeepsThem() {
+    void keepsTheSeparateMarkThatAnEarlierReleaseStored() {
         List<Payment> batch = LongStream.range(0, 40)
                 .mapToObj(index -> payments.createPayment(lock, index, 1))
                 .toList();
-        operator.getNodeIds().forEach(nodeId -> operator.getMachine(nodeId).kill());
-        // This process serves no method.
-        operator.getMachine("n3").boot();
-        restartNodes("n0", "n1", "n2");
-        moveShard("n0", "n1", "n2");
-        awaitMarkBits();
-        markReversed(batch.subList(0, 1));
-        assertThat(getLockCount("n0")).isEqualTo(2);
+        SpendRecord spend = SpendRecord.of(batch.getFirst());
+        SpendRecord.Range range = spend.ranges().getFirst();
+        LockKey markKey = LockKey.of(range.lock().partitionKey(), spend.spendId());
+        var mark =
+                new SpendRecord(Hash.ZERO, List.of(new SpendRecord.Range(markKey, range.fallbackTimeMillis(), 0, 1)));
+        var request = new ReplicateRequest(
+                getShard().getId(), getShard().members(), 0, new LogEntry.Spends(0, 0, List.of(mark, spend)));
+        List.of("n0", "n1", "n2")
+                .forEach(
+                        nodeId -> call(nodeId, MemberMethods.REPLICATE, request).getOrThrow());
 
-        restartNodes("n3");
-        awaitMarkBits();
         markReversed(batch.subList(1, 39));
         batch.subList(0, 39).forEach(operator::settlePayment);
         simulation.runFor(Duration.ofSeconds(65));

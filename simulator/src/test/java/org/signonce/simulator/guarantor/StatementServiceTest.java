@@ -14,21 +14,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.guarantor.VoteOutcome;
-import org.signonce.guarantor.member.LockPageRequest;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.reconfiguration.ReconfigurationPlan;
 import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
-import org.signonce.guarantor.store.RecordTable;
-import org.signonce.guarantor.store.ScanCursor;
-import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Input;
-import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
-import org.signonce.protocol.api.guarantor.RecordedRange;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.StatementAnswer;
@@ -93,25 +87,6 @@ class StatementServiceTest extends OperatorFixture {
                 .containsExactly(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, null));
         assertThat(markReversed(List.of(payment)))
                 .containsExactly(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, null));
-    }
-
-    @Test
-    void nodeOfAnEarlierReleaseCopiesABlockedRecordAsAnInterval() {
-        mergeUnacknowledgedSpendWithRelease();
-
-        var copy = new RecordTable(simulation.getNetworkId(), 1);
-        copy.addLocks(call(
-                        "n0",
-                        MemberMethods.READ_UNREPAIRED_PAGE,
-                        new LockPageRequest(getShard(), KeyRange.ALL, 0, ScanCursor.START, 0))
-                .getOrThrow()
-                .page()
-                .locks());
-
-        assertThat(copy.findLock(SpendRecord.of(payment).ranges().getFirst().lock())
-                        .listRecords(0, 300, 3)
-                        .records())
-                .containsExactly(new RecordedRange(0, 100, null), new RecordedRange(100, 300, Statement.RELEASED));
     }
 
     /** Only n0 logs the payment. Its successor releases the coins, and then n0 is the primary again. */

@@ -12,7 +12,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.gateway.group.PaymentIdClaims;
-import org.signonce.guarantor.member.RecordFormatGate;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
@@ -90,7 +89,6 @@ class RuleMutationTest {
                         testbed -> approveWithoutEffect(testbed, Operation.RevokeReversalKey.class::isInstance));
             case NAMED_REVERSAL -> new Mutant(HONEST, RuleMutationTest::ignoreNamedTap);
             case FINAL_REVERSAL -> new Mutant(HONEST, RuleMutationTest::voteWithoutMarking);
-            case BOUNDED_MARKS -> new Mutant(HONEST, RuleMutationTest::disableMarkBits);
             case ACCEPTED_RETRY -> new Mutant(HONEST, RuleMutationTest::nameAnotherSpendForARetry);
             case UNIQUE_PAYMENT_ID -> new Mutant(HONEST, RuleMutationTest::acknowledgeWithoutThePaymentIdCheck);
             case PARTIAL_PAYMENT -> new Mutant(EQUIVOCATING, testbed -> withholdLockPayments(testbed, Outcome.CLAIMED));
@@ -190,10 +188,6 @@ class RuleMutationTest {
                     _ -> (caller, request, responder) ->
                             voteHandlers.getFirst().handle(caller, request.voteRequest(), responder));
         };
-    }
-
-    private static void disableMarkBits(Testbed testbed) {
-        testbed.simulation.getNetwork().dropMessages(message -> message.hasMethod(RecordFormatGate.GET_FORMAT_STATE));
     }
 
     /** Guarantors take their own record of a spend for another one, and gateways get no answer to their lookups. */

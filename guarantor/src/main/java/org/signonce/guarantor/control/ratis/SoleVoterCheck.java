@@ -16,7 +16,6 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.access.LedgerPolling;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
@@ -122,15 +121,13 @@ public final class SoleVoterCheck {
         sources.stream().filter(source -> !answeredNodes.contains(source)).forEach(this::fetchGrowth);
     }
 
-    /** A gateway of an earlier release does not count, because it answers without having reached the ledger. */
     private void fetchGrowth(Endpoint source) {
         var query = new GrowthReport(self.organization(), lineage.getId(), false);
         environment.getNetwork().call(source, AccessMethods.EXCHANGE_GROWTH, query, CALL_TIMEOUT, result -> {
             if (result instanceof CallResult.Success<Boolean>(Boolean hasGrown)) {
                 isGrowthReported |= hasGrown;
                 fetchAnnouncement(source);
-            } else if (witnesses.ledgerNodes().contains(source) && LedgerPolling.isAnswer(result)) {
-                fetchAnnouncement(source);
+
             } else {
                 finishQuery(source);
             }
@@ -161,7 +158,7 @@ public final class SoleVoterCheck {
                     }
                 }
             }
-            if (LedgerPolling.isAnswer(result)) {
+            if (result instanceof CallResult.Success<?>) {
                 answeredNodes.add(source);
             }
             finishQuery(source);

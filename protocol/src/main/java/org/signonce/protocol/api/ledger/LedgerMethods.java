@@ -128,10 +128,6 @@ public final class LedgerMethods {
     public static final Method<Long, List<Evidence>> POLL_EVIDENCE = define(
             345, "poll_evidence_v2", NUMBER_CODEC, Evidence.CODEC.toListCodec("evidence count", MAX_QUERY_ITEMS));
 
-    /** Like {@link #POLL_EVIDENCE}, for a list that holds only each {@link Evidence.DoubleVote}. */
-    public static final Method<Long, List<Evidence>> POLL_DOUBLE_VOTES =
-            define(322, "poll_evidence", NUMBER_CODEC, POLL_EVIDENCE.responseCodec());
-
     /**
      * Returns, for each lock, coins that no certificate can spend any more: all coins of a lock that is not live, and
      * otherwise exactly the spent ones, or none while the ledger knows them only approximately.

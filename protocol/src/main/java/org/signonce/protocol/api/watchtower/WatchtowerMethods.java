@@ -15,10 +15,6 @@ public final class WatchtowerMethods {
     public static final Method<FeedQuery, FeedPage> READ_FEED =
             new Method<>(503, "watchtower.read_feed_v2", Access.PUBLIC, FeedQuery.CODEC, FeedPage.CODEC);
 
-    /** Like {@link #READ_FEED}, but a page holds only each {@link Evidence.DoubleVote}. */
-    public static final Method<FeedQuery, FeedPage> READ_DOUBLE_VOTES =
-            new Method<>(501, "watchtower.read_feed", Access.PUBLIC, FeedQuery.CODEC, FeedPage.CODEC);
-
     public static final int MAX_STATEMENTS = 256;
 
     /** Only acquirers and the ledger may report statements. */
