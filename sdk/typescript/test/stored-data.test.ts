@@ -44,7 +44,7 @@ function extractSample(context: TestContext, version: string) {
   };
 }
 
-for (const version of ["0.1.0", "0.2.0", "0.3.0"]) {
+for (const version of ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]) {
   test(`a wallet of ${version} keeps its offset, its invoices and its pending transfer`, async (context) => {
     const { directory, network, accepted } = extractSample(context, version);
     const transport = new MockNetwork();
@@ -83,7 +83,11 @@ for (const version of ["0.1.0", "0.2.0", "0.3.0"]) {
   });
 }
 
-for (const [sampleName, requestId] of Object.entries({ "0.3.0": "order-1", "0.3.0-surrogate": "gift \uD83C" })) {
+for (const [sampleName, requestId] of Object.entries({
+  "0.3.0": "order-1",
+  "0.4.0": "order-1",
+  "0.3.0-surrogate": "gift \uD83C",
+})) {
   test(`the wallet of sample ${sampleName} keeps the request ID of its pending transfer`, async (context) => {
     const { directory, network, accepted } = extractSample(context, sampleName);
     const transport = new MockNetwork();
@@ -93,6 +97,8 @@ for (const [sampleName, requestId] of Object.entries({ "0.3.0": "order-1", "0.3.
       transport.statuses.push(createLockStatus(wallet.publicKey, lock.amount, lock.terms, lock.fundingId));
     }
     transport.startGateways();
+    // This sample stores a registry, and the mock operators have other keys in each run.
+    if (sampleName === "0.4.0") await wallet.synchronize();
 
     assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n, { requestId })).kind, "accepted");
     assert.equal(wallet.getBalance().spendable, 9_300n);

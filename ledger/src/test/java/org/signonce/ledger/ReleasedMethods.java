@@ -7,14 +7,13 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Network;
 
-/** Makes a node look like the previous release to its peers and clients. */
+/** Makes a node look to its peers and clients as if it lacked the rules from version 3 on. */
 final class ReleasedMethods {
-    private static final Set<Integer> ADDED_METHOD_IDS =
-            Set.of(333, 334, 346, 347, 365, 388, 387, 393, 394, 395, 396, 397);
+    private static final Set<Integer> ADDED_METHOD_IDS = Set.of(333, 334, 346, 347, 365, 388, 387);
 
     private ReleasedMethods() {}
 
-    /** Returns an environment whose network ignores the registration of every method that the previous release lacks. */
+    /** Returns an environment whose network ignores the registration of every method of those rules. */
     static Environment restrictEnvironment(Environment environment) {
         Network network = createProxy(
                 Network.class,

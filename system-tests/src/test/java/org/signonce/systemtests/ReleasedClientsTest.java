@@ -5,18 +5,12 @@ import static org.signonce.systemtests.Processes.runProcess;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.signonce.cluster.local.JvmOptions;
 
 /** The clients of the previous release pay through a new cluster, and the new clients open what they stored. */
-
 class ReleasedClientsTest {
     @RegisterExtension
     static final ClusterExtension CLUSTER =
@@ -24,7 +18,10 @@ class ReleasedClientsTest {
 
     private static Release release;
 
-@BeforeAll static void buildRelease() throws Exception { release = Release.PREVIOUS.build(); }
+    @BeforeAll
+    static void buildRelease() throws Exception {
+        release = Release.PREVIOUS.build();
+    }
 
     @Test
     void commandLineWalletPaysAndItsDirectoryOpensWhole() throws Exception {

@@ -19,7 +19,6 @@ import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.ReleaseVersion;
 import org.signonce.cluster.local.LocalCluster;
-import org.signonce.protocol.api.gateway.ReleaseOutcome;
 import org.signonce.testkit.bench.BenchRun;
 import org.signonce.testkit.report.BenchReport;
 import org.signonce.testkit.report.ReportBuilder;
@@ -39,7 +38,7 @@ class RollingUpgradeTest {
     private static final String WORKLOAD = """
             {
               "traffic": {
-                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0, 
+                "phases": [{"rate_per_second": 40, "duration_seconds": 45}], "warmup_seconds": 0,
                 "wallets": {"count": 100}, "merchants": {"count": 10}, "inputs_per_spend": {"min": 1, "max": 2},
                 "tap_timeout_millis": 30000, "wallet_to_wallet_ratio": 0.05, "duplicate_ratio": 0.05, "abort_ratio": 0.05
               },
@@ -52,8 +51,6 @@ class RollingUpgradeTest {
     private final List<String> restarts = new CopyOnWriteArrayList<>();
     private int runCount;
 
-
-
     @Test
     @Timeout(45 * 60)
     void everyNodeIsReplacedUnderLoadWithoutAViolationOrAFailedPayment() throws Exception {
@@ -65,21 +62,19 @@ class RollingUpgradeTest {
             cluster.takeOwnership();
             try (var program = new TapProgramRunner(release, cluster.getDeployment(), directory);
                     var splitCoins = new SplitCoins(cluster.getDeployment())) {
-                
+
                 List<NodeSpec> nodes = new ArrayList<>(cluster.getDeployment().nodes());
                 Collections.shuffle(nodes, new Random(ORDER_SEED));
                 Queue<NodeSpec> remainingNodes = new ArrayDeque<>(nodes);
                 while (!remainingNodes.isEmpty()) {
                     runCheckedLoad(45, new UpgradeScenario(remainingNodes, program, release));
                 }
-                
+
                 runCommand("acquirer", "rotate-key");
                 runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, release));
 
                 program.assertTapsSettled();
                 splitCoins.assertReleased();
-
-                
             }
         }
         Directories.deleteRecursively(directory);
@@ -98,10 +93,8 @@ class RollingUpgradeTest {
                 new WorkerShare(0, 1),
                 null,
                 _ -> {});
-        var workload = WorkloadFile.parse(
-                "workload",
-                WORKLOAD,
-                new WorkloadFile.Overrides(null, durationSeconds, null));
+        var workload =
+                WorkloadFile.parse("workload", WORKLOAD, new WorkloadFile.Overrides(null, durationSeconds, null));
         BenchReport report = new ReportBuilder(List.of(BenchRun.runWorkload(workload, options, List.of(scenarios))))
                 .buildReport(List.of(), List.of());
 

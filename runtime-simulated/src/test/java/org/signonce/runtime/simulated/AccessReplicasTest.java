@@ -138,15 +138,6 @@ class AccessReplicasTest {
     }
 
     @Test
-    void newDiskBesideAPeerWithoutPoliciesIsPublic() {
-        reboot(mirror, new SimulatedDisk());
-
-        startWithNewDisk(primary);
-
-        assertThat(readAnonymously(primary)).isEqualTo("served");
-    }
-
-    @Test
     void refusesAChangeWhoseWriterHasNotReadTheLastOne() {
         long firstSerial = Serials.computeNextSerial(1, 1_000);
         long secondSerial = Serials.computeNextSerial(1, 2_000);

@@ -52,7 +52,7 @@ class StoredDataTest {
     record Facts(long elapsedNanos, long batchHeight, Hash batchHash, List<String> payments) {}
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2, 3, 4})
     void opensTheDataOfEachRelease(int release) throws IOException {
         checkArchive(Path.of("src/test/resources/stored-data-%d.zip".formatted(release)));
     }

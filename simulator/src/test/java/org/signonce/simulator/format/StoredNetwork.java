@@ -62,20 +62,50 @@ final class StoredNetwork {
 
     record Sale(Payment payment, TapResult result) {}
 
-    final Testbed testbed = new Testbed(
-            SEED, _ -> NetworkScenario.createScripted(1, NetworkScenario.Behavior.HONEST, LOCK_LIFETIME_MILLIS));
-    final Simulation simulation = testbed.simulation;
-    final Servers servers = new Servers(testbed);
+    final Testbed testbed;
+    final Simulation simulation;
+    final Servers servers;
     final SigningKey ownerKey = SigningKey.generate(new SplittableRandom(2));
     final SigningKey merchantKey = SigningKey.generate(new SplittableRandom(3));
     WalletAgent wallet;
     TerminalHost terminal;
 
-    private final SimulatedMachine walletMachine = simulation.addClientMachine("wallet");
-    private final SimulatedMachine terminalMachine = simulation.addClientMachine("terminal");
-    final GatewayCredential credential = new TokenAuthority(testbed.acquirerSecrets.tokenSecret())
-            .issueTerminalCredential(merchantKey.getPublicKey(), 1);
+    private final SimulatedMachine walletMachine;
+    private final SimulatedMachine terminalMachine;
+    final GatewayCredential credential;
     private int clientCount;
+
+    StoredNetwork() {
+        this(1);
+    }
+
+    StoredNetwork(int gatewayGroupCount) {
+        testbed = new Testbed(SEED, _ -> createScenario(gatewayGroupCount));
+        simulation = testbed.simulation;
+        servers = new Servers(testbed);
+        walletMachine = simulation.addClientMachine("wallet");
+        terminalMachine = simulation.addClientMachine("terminal");
+        credential = new TokenAuthority(testbed.acquirerSecrets.tokenSecret())
+                .issueTerminalCredential(merchantKey.getPublicKey(), 1);
+    }
+
+    private static NetworkScenario createScenario(int gatewayGroupCount) {
+        NetworkScenario scripted =
+                NetworkScenario.createScripted(1, NetworkScenario.Behavior.HONEST, LOCK_LIFETIME_MILLIS);
+        NetworkScenario.Settings settings = scripted.settings();
+        return new NetworkScenario(
+                scripted.operators(),
+                new NetworkScenario.Settings(
+                        gatewayGroupCount,
+                        settings.ledgerPartitionCount(),
+                        settings.confirmationDepth(),
+                        settings.lockLifetimeMillis(),
+                        settings.reversalWindowMillis(),
+                        settings.hasSmallBonds(),
+                        settings.askAllGuarantors()),
+                scripted.faults(),
+                scripted.faultGapMillis());
+    }
 
     void openClients() {
         wallet = WalletAgent.open(
@@ -150,6 +180,13 @@ final class StoredNetwork {
         }
     }
 
+    /** Undoes {@link #stopOrganization}. */
+    void startOrganization(String organization) {
+        testbed.hosts.stream()
+                .filter(host -> host.machine.getEndpoint().organization().equals(organization))
+                .forEach(Host::endOutage);
+    }
+
     /** Cuts the power of all machines, and writes one subdirectory for each and one file for each shard map. */
     void save(Path directory) throws IOException {
         testbed.hosts.forEach(Host::beginOutage);
@@ -192,8 +229,13 @@ final class StoredNetwork {
                     testbed.networkId, Files.readAllBytes(directory.resolve(operator.organization() + ".map")));
             Environment administrator = bootAdministrator(operator);
             // The register stores only the successor of its version, which starts at 1.
+            ShardMap genesis = callRegister(administrator, operator, READ_MAP, Empty.INSTANCE);
             for (long version = 2; version <= map.version(); version++) {
-                callRegister(administrator, operator, STORE_MAP, new ShardMap(version, map.nodes(), map.shards()));
+                callRegister(
+                        administrator,
+                        operator,
+                        STORE_MAP,
+                        version == map.version() ? map : new ShardMap(version, genesis.nodes(), genesis.shards()));
             }
         }
     }

@@ -36,7 +36,6 @@ import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Caller;
@@ -227,7 +226,11 @@ class RuleMutationTest {
         wrapHandler(
                 testbed,
                 EndorsementMethods.SUBMIT_CERTIFICATES,
-                _ -> (_, _, responder) -> responder.fail(ErrorCode.UNKNOWN_METHOD, "the mutant ignores endorsements"));
+                _ -> (_, endorsement, responder) -> responder.respond(Receipt.sign(
+                        testbed.networkId,
+                        Receipt.hashSubmission(testbed.networkId, endorsement.encode()),
+                        List.of(),
+                        testbed.ledgerKey)));
         wrapHandler(
                 testbed,
                 LedgerMethods.SUBMIT_CERTIFICATES,
