@@ -1,4 +1,7 @@
+import type { Hex } from "./codec.js";
 import type { Network, Partitioned } from "./network.js";
+import type { PaymentId } from "./objects.js";
+import { selectHomeGroup } from "./payment-id-home.js";
 import { computeBackoffMillis, sleepInBackground } from "./retry.js";
 import { CallError, type Endpoint } from "./transport.js";
 
@@ -30,6 +33,8 @@ type Link = {
   lastAnswerMillis: number;
   silenceDeadlineMillis: number;
   isRecovering: boolean;
+  /** An idle period has reset the state, and the gateway has not answered since. */
+  isFailureForgotten: boolean;
 };
 
 export type GatewayConnections = {
@@ -43,6 +48,7 @@ export type GatewayConnections = {
  * are equally near divide the key space, so that each one's batches go to few shards.
  */
 export class GatewayRouter {
+  readonly #groups: Endpoint[][];
   readonly #links: Link[];
   /** Spreads clients evenly where more than `KEPT_GATEWAYS` are near. */
   readonly #selectionOffset = Math.random();
@@ -59,7 +65,8 @@ export class GatewayRouter {
     acquirer: string | undefined,
     readonly connections: GatewayConnections,
   ) {
-    this.#links = network.getGatewayGroups(acquirer).flatMap((group) =>
+    this.#groups = network.getGatewayGroups(acquirer);
+    this.#links = this.#groups.flatMap((group) =>
       group.map((endpoint) => ({
         endpoint,
         group,
@@ -69,6 +76,7 @@ export class GatewayRouter {
         lastAnswerMillis: Number.NEGATIVE_INFINITY,
         silenceDeadlineMillis: Number.NEGATIVE_INFINITY,
         isRecovering: false,
+        isFailureForgotten: false,
       })),
     );
     this.#orderLinks();
@@ -122,6 +130,20 @@ export class GatewayRouter {
       this.#selectAmong([...this.#preferredLinks, ...this.#otherLinks], subject, failed)) as Endpoint;
   }
 
+  /**
+   * Returns a test for payment IDs whose home is the group of a near and healthy gateway. Without such a gateway it
+   * accepts the group of the nearest healthy one, or else every group.
+   */
+  createHomeFilter(merchant: Hex): (paymentId: PaymentId) => boolean {
+    const isHealthy = (link: Link) => link.state === "ready" && !link.isFailureForgotten;
+    const nearLinks = this.#preferredLinks.filter(isHealthy);
+    const links = nearLinks.length > 0 ? nearLinks : this.#otherLinks.filter(isHealthy).slice(0, 1);
+    const indexes = new Set(links.map(({ group }) => this.#groups.indexOf(group)));
+    const groupCount = this.#groups.length;
+    if (indexes.size === 0 || indexes.size === groupCount) return () => true;
+    return (paymentId) => indexes.has(selectHomeGroup(this.network.networkId, merchant, paymentId, groupCount));
+  }
+
   hasUsableGateway(): boolean {
     this.#lastUseMillis = performance.now();
     return !this.#areAllDown();
@@ -143,7 +165,9 @@ export class GatewayRouter {
   }
 
   recordAnswer(gateway: Endpoint): void {
-    this.#getLink(gateway).lastAnswerMillis = performance.now();
+    const link = this.#getLink(gateway);
+    link.lastAnswerMillis = performance.now();
+    link.isFailureForgotten = false;
   }
 
   recordUnavailable(gateway: Endpoint): void {
@@ -183,8 +207,12 @@ export class GatewayRouter {
         await sleepInBackground(computeBackoffMillis(attemptIndex, FIRST_PROBE_DELAY_MILLIS, maxMillis));
       }
       if (this.#isStopped) return;
-      if (performance.now() - this.#lastUseMillis >= IDLE_MILLIS) link.state = "ready";
-      else await this.#probeGateway(link, true);
+      if (performance.now() - this.#lastUseMillis >= IDLE_MILLIS) {
+        link.isFailureForgotten = true;
+        link.state = "ready";
+      } else {
+        await this.#probeGateway(link, true);
+      }
     }
     link.isRecovering = false;
   }
@@ -195,7 +223,7 @@ export class GatewayRouter {
         const startMillis = performance.now();
         await this.connections.sendProbe(link.endpoint, isBackground);
         link.state = "ready";
-        link.lastAnswerMillis = performance.now();
+        this.recordAnswer(link.endpoint);
         link.roundTripMillis = Math.min(link.roundTripMillis, link.lastAnswerMillis - startMillis);
       } while (++link.sampleCount < ROUND_TRIP_SAMPLES && link.roundTripMillis > ROUND_TRIP_TOLERANCE_MILLIS);
     } catch (error) {

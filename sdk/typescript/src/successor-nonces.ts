@@ -11,6 +11,8 @@ export const MAX_SEED_AGE_MILLIS = 7 * 24 * 3_600_000;
 
 /** A seed has the form of a nonce. */
 export type Seeds = { groupSeed: Hex; tapSeed: Hex };
+/** Must accept the nonces of at least one gateway group. */
+export type NonceFilter = (nonce: Hex) => boolean;
 /** A seed whose taps are all accepted, and of which no successor has been accepted yet. */
 type Proof = { seed: Hex; groupSeed: Hex; issuedNonces: Hex[]; acceptedNonces: Hex[] };
 
@@ -41,22 +43,28 @@ export class SuccessorNonces {
     readonly clock: UptimeClock,
   ) {}
 
-  createNonce(): Hex {
+  /** Skips the successors that fail `homeFilter`. If none passes, the `AcceptanceRecorder` notes the taps of the seed. */
+  createNonce(homeFilter: NonceFilter): Hex {
     this.#proofs = this.#proofs.filter(
       ({ seed }) => this.clock.timeMillis - parseNonceTime(seed) < MAX_SEED_AGE_MILLIS,
     );
     const proof = this.#proofs.shift();
-    if (proof === undefined) return this.#generateNonce();
-    const nonce = this.#deriveSuccessor(proof.seed, proof.issuedNonces.length);
-    if (proof.issuedNonces.push(nonce) < SUCCESSOR_COUNT) this.#proofs.push(proof);
-    return nonce;
+    while (proof !== undefined && proof.issuedNonces.length < SUCCESSOR_COUNT) {
+      const nonce = this.#deriveSuccessor(proof.seed, proof.issuedNonces.length);
+      proof.issuedNonces.push(nonce);
+      if (!homeFilter(nonce)) continue;
+      if (proof.issuedNonces.length < SUCCESSOR_COUNT) this.#proofs.push(proof);
+      return nonce;
+    }
+    return this.#generateNonce(homeFilter);
   }
 
-  /** Returns the seeds to store with the tap's intent. */
-  recordSubmission(): Seeds {
-    this.#group ??= { seed: this.#generateNonce(), undecidedCount: 0 };
+  /** Returns the seeds to store with the tap's intent. The first successor of a new seed passes `homeFilter`. */
+  recordSubmission(homeFilter: NonceFilter): Seeds {
+    const generateSeed = () => this.#generateNonce((seed) => homeFilter(this.#deriveSuccessor(seed, 0)));
+    this.#group ??= { seed: generateSeed(), undecidedCount: 0 };
     this.#group.undecidedCount++;
-    return { groupSeed: this.#group.seed, tapSeed: this.#generateNonce() };
+    return { groupSeed: this.#group.seed, tapSeed: generateSeed() };
   }
 
   /** Returns the nonces of the taps whose acceptance the payment with `nonce` proves. */
@@ -87,8 +95,11 @@ export class SuccessorNonces {
     ).flat();
   }
 
-  #generateNonce(): Hex {
-    return formatNoncePrefix(this.clock.timeMillis) + generateHex(RANDOM_BYTES);
+  #generateNonce(filter: NonceFilter): Hex {
+    for (;;) {
+      const nonce = formatNoncePrefix(this.clock.timeMillis) + generateHex(RANDOM_BYTES);
+      if (filter(nonce)) return nonce;
+    }
   }
 
   #deriveSuccessor(seed: Hex, index: number): Hex {

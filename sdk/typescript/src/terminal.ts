@@ -31,6 +31,7 @@ import { CorruptStoreError } from "./store-errors.js";
 import {
   formatNoncePrefix,
   MAX_SEED_AGE_MILLIS,
+  type NonceFilter,
   parseNonceTime,
   type Seeds,
   SuccessorNonces,
@@ -227,7 +228,7 @@ export class Terminal {
   beginTap(amount: bigint): Invoice {
     const paymentId = Object.freeze({
       terminalId: this.terminalId,
-      nonce: this.#successors.createNonce(),
+      nonce: this.#successors.createNonce(this.#createHomeFilter()),
     });
     const invoice = Object.freeze({ payee: this.#credential.merchant, amount, paymentId });
     encode(invoiceCodec, invoice);
@@ -298,6 +299,11 @@ export class Terminal {
     await this.#store.close();
   }
 
+  #createHomeFilter(): NonceFilter {
+    const filter = this.#gateways.router.createHomeFilter(this.#credential.merchant);
+    return (nonce) => filter({ terminalId: this.terminalId, nonce });
+  }
+
   #hasMemory(): boolean {
     return this.#reversals.size + this.#activeTaps.size < MAX_INTENT_COUNT;
   }
@@ -315,7 +321,7 @@ export class Terminal {
   ): Promise<TapOutcome> {
     const { extraVotes = 0, includeCertificate = false } = options;
     const { nonce } = invoice.paymentId;
-    const seeds = this.#successors.recordSubmission();
+    const seeds = this.#successors.recordSubmission(this.#createHomeFilter());
     const changes = [
       { key: INTENT_PREFIX + nonce, value: encode(paymentCodec, payment) },
       { key: SEEDS_PREFIX + nonce, value: encode(seedsCodec, seeds) },

@@ -52,6 +52,7 @@ final class GatewayLink {
     private long silenceDeadlineMillis = Long.MIN_VALUE;
     private int sampleCount;
     private boolean isRecovering;
+    private boolean isFailureForgotten;
 
     GatewayLink(Environment environment, GatewayRouter router, Endpoint endpoint, int groupIndex) {
         this.environment = environment;
@@ -75,7 +76,13 @@ final class GatewayLink {
         return state != State.READY && environment.getMonotonicMillis() >= silenceDeadlineMillis;
     }
 
+    /** Unlike the state, this stays false through an idle period, until the gateway answers again. */
+    boolean isHealthy() {
+        return state == State.READY && !isFailureForgotten;
+    }
+
     void recordAnswer() {
+        isFailureForgotten = false;
         lastAnswerMillis = environment.getMonotonicMillis();
     }
 
@@ -140,6 +147,7 @@ final class GatewayLink {
         environment.schedule(delay, () -> {
             if (router.isIdle()) {
                 isRecovering = false;
+                isFailureForgotten = state != State.READY;
                 state = State.READY;
             } else {
                 probeGateway(() -> isRecovering = false);

@@ -1,6 +1,7 @@
 package org.signonce.client.dispatch;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -8,9 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.api.gateway.PaymentIdHome;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
@@ -35,6 +41,7 @@ public final class GatewayRouter {
     /** The first {@code preferredCount} take the traffic, and the others follow by distance. */
     private List<GatewayLink> orderedLinks = List.of();
 
+    private int groupCount;
     private int preferredCount;
     private long lastUseMillis;
     private boolean isProbingAll;
@@ -45,11 +52,12 @@ public final class GatewayRouter {
         this.directory = directory;
         this.selectionOffset = environment.getRandom().nextDouble();
         this.lastUseMillis = environment.getMonotonicMillis();
-        for (int groupIndex = 0; groupIndex < directory.gatewayGroups().size(); groupIndex++) {
-            for (Endpoint gateway : directory.gatewayGroups().get(groupIndex).members()) {
-                if (acquirer == null || gateway.organization().equals(acquirer)) {
-                    links.put(gateway, new GatewayLink(environment, this, gateway, groupIndex));
-                }
+        for (NetworkDirectory.GatewayGroup group : directory.gatewayGroups()) {
+            if (acquirer == null || group.members().getFirst().organization().equals(acquirer)) {
+                group.members()
+                        .forEach(
+                                gateway -> links.put(gateway, new GatewayLink(environment, this, gateway, groupCount)));
+                groupCount++;
             }
         }
         if (links.isEmpty()) {
@@ -104,6 +112,25 @@ public final class GatewayRouter {
             selected.add(Objects.requireNonNull(selectGateway(partitionKey, selected)));
         }
         return selected.getLast();
+    }
+
+    /**
+     * Returns a test for payment IDs whose home is the group of a near and healthy gateway. Without such a gateway it accepts the
+     * group of the nearest healthy one, or else every group.
+     */
+    public Predicate<PaymentId> createHomeFilter(PublicKey merchant) {
+        BitSet groups = new BitSet(groupCount);
+        for (int index = 0; index < orderedLinks.size() && (index < preferredCount || groups.isEmpty()); index++) {
+            GatewayLink link = orderedLinks.get(index);
+            if (link.isHealthy()) {
+                groups.set(link.groupIndex);
+            }
+        }
+        if (groups.isEmpty() || groups.cardinality() == groupCount) {
+            return _ -> true;
+        }
+        NetworkId networkId = directory.parameters().networkId();
+        return paymentId -> groups.get(PaymentIdHome.selectGroup(networkId, merchant, paymentId, groupCount));
     }
 
     /** Call this when a call other than a payment has failed at each of them. Only a probe shows whether they are the cause. */

@@ -6,8 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentLookup;
@@ -41,13 +44,12 @@ final class SuccessorIds {
     private final NetworkId networkId;
     private final Map<Tap, Seeds> seedsByUndecidedTap = new HashMap<>();
     private final ArrayDeque<Proof> proofs = new ArrayDeque<>();
-    private Hash groupSeed;
+    private @Nullable Hash groupSeed;
     private int undecidedMemberCount;
 
     SuccessorIds(RandomGenerator random, NetworkId networkId) {
         this.random = random;
         this.networkId = networkId;
-        this.groupSeed = generateSeed(random);
     }
 
     /** Returns the lookups of which each would prove the acceptance of an intent with {@code seeds}, the likeliest first. */
@@ -66,23 +68,38 @@ final class SuccessorIds {
         return new PaymentId(terminalId, nonce.word0(), nonce.word1());
     }
 
-    PaymentId createPaymentId(long terminalId) {
-        Proof proof = proofs.pollFirst();
-        if (proof == null) {
-            return PaymentId.createRandom(terminalId, random);
-        }
-        PaymentId paymentId = deriveSuccessor(
-                networkId, terminalId, proof.seed(), proof.issuedIds().size());
-        proof.issuedIds().add(paymentId);
-        if (proof.issuedIds().size() < SUCCESSOR_COUNT) {
-            proofs.addLast(proof);
-        }
-        return paymentId;
+    /** Returns a random ID that passes {@code homeFilter}, which must accept at least one group. */
+    static PaymentId createRandomId(long terminalId, RandomGenerator random, Predicate<PaymentId> homeFilter) {
+        return Stream.generate(() -> PaymentId.createRandom(terminalId, random))
+                .filter(homeFilter)
+                .findFirst()
+                .orElseThrow();
     }
 
-    /** Returns the seeds to log with the tap's intent. */
-    List<Hash> recordSubmission(Tap tap) {
-        var seeds = new Seeds(groupSeed, generateSeed(random));
+    /** Skips the successors that fail {@code homeFilter}. If none passes, the {@link AcceptanceRecorder} notes the taps of the seed. */
+    PaymentId createPaymentId(long terminalId, Predicate<PaymentId> homeFilter) {
+        Proof proof = proofs.pollFirst();
+        while (proof != null && proof.issuedIds().size() < SUCCESSOR_COUNT) {
+            PaymentId paymentId = deriveSuccessor(
+                    networkId, terminalId, proof.seed(), proof.issuedIds().size());
+            proof.issuedIds().add(paymentId);
+            if (homeFilter.test(paymentId)) {
+                if (proof.issuedIds().size() < SUCCESSOR_COUNT) {
+                    proofs.addLast(proof);
+                }
+                return paymentId;
+            }
+        }
+        return createRandomId(terminalId, random, homeFilter);
+    }
+
+    /** Returns the seeds to log with the tap's intent. The first successor of a new seed passes {@code homeFilter}. */
+    List<Hash> recordSubmission(Tap tap, Predicate<PaymentId> homeFilter) {
+        long terminalId = tap.credential.terminalId();
+        if (groupSeed == null) {
+            groupSeed = generateSeed(terminalId, homeFilter);
+        }
+        var seeds = new Seeds(groupSeed, generateSeed(terminalId, homeFilter));
         seedsByUndecidedTap.put(tap, seeds);
         undecidedMemberCount++;
         return List.of(seeds.groupSeed(), seeds.tapSeed());
@@ -107,7 +124,7 @@ final class SuccessorIds {
                     .filter(proof -> proof.groupSeed().equals(groupSeed))
                     .forEach(proof -> intentIds.addAll(proof.intentIds()));
             proofs.removeIf(proof -> proof.groupSeed().equals(groupSeed));
-            seed = groupSeed;
+            seed = seeds.groupSeed();
             startGroup();
         }
         if (proofs.size() == MAX_PROOF_COUNT) {
@@ -123,11 +140,15 @@ final class SuccessorIds {
     }
 
     private void startGroup() {
-        groupSeed = generateSeed(random);
+        groupSeed = null;
         undecidedMemberCount = 0;
     }
 
-    private static Hash generateSeed(RandomGenerator random) {
-        return new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+    private Hash generateSeed(long terminalId, Predicate<PaymentId> homeFilter) {
+        return Stream.generate(
+                        () -> new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong()))
+                .filter(seed -> homeFilter.test(deriveSuccessor(networkId, terminalId, seed, 0)))
+                .findFirst()
+                .orElseThrow();
     }
 }

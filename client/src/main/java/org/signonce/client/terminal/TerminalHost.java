@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.GatewayRouter;
@@ -122,11 +123,15 @@ public final class TerminalHost {
         return hasMemory() && (!config.throttlesTaps() || dispatcher.tryAdmitTap());
     }
 
-    /** Issues an invoice with a fresh payment ID. The host keeps no state for it, so an unused tap costs nothing. */
+    /**
+     * Issues an invoice with a fresh payment ID, whose home group is near and healthy. The host keeps no state for it, so an unused
+     * tap costs nothing.
+     */
     public Tap beginTap(GatewayCredential terminal, long amount) {
+        Predicate<PaymentId> homeFilter = router.createHomeFilter(terminal.merchant());
         PaymentId paymentId = successors == null
-                ? PaymentId.createRandom(terminal.terminalId(), environment.getRandom())
-                : successors.createPaymentId(terminal.terminalId());
+                ? SuccessorIds.createRandomId(terminal.terminalId(), environment.getRandom(), homeFilter)
+                : successors.createPaymentId(terminal.terminalId(), homeFilter);
         return new Tap(terminal, new Invoice(terminal.merchant(), amount, paymentId));
     }
 
@@ -148,7 +153,9 @@ public final class TerminalHost {
         tap.attempt = attempt;
         undecidedTapCount++;
         unreportedTapCount++;
-        List<Hash> seeds = successors == null ? List.of() : successors.recordSubmission(tap);
+        List<Hash> seeds = successors == null
+                ? List.of()
+                : successors.recordSubmission(tap, router.createHomeFilter(tap.credential.merchant()));
         attempt.intentId = intents.openIntent(networkId, payment.signedSpend(), seeds, () -> sendPayment(tap, attempt));
     }
 
