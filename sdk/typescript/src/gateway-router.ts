@@ -10,6 +10,7 @@ export const KEPT_GATEWAYS = 3;
 const ROUND_TRIP_TOLERANCE_MILLIS = 5;
 /** The first sample includes the handshake, and any may include a queue. */
 const ROUND_TRIP_SAMPLES = 5;
+const STRAGGLER_TIMEOUT_MILLIS = 2_000;
 const FIRST_PROBE_DELAY_MILLIS = 250;
 const MAX_PROBE_DELAY_MILLIS = 4_000;
 const MAX_URGENT_PROBE_DELAY_MILLIS = 1_000;
@@ -149,16 +150,26 @@ export class GatewayRouter {
     return !this.#areAllDown();
   }
 
-  /** Measures the distance of every gateway, and returns how many take payments. */
+  /**
+   * Measures the distance of every gateway, and returns how many take payments. Once one does, the others have
+   * `STRAGGLER_TIMEOUT_MILLIS` to answer, so that a silent host or name server does not delay the client.
+   */
   async probeAll(): Promise<number> {
-    this.#lastUseMillis = performance.now();
+    const startMillis = performance.now();
+    this.#lastUseMillis = startMillis;
     this.#isProbingAll = true;
-    await Promise.all(
-      this.#links.map(async (link) => {
+    const pendingLinks = new Set(this.#links);
+    let timer: NodeJS.Timeout | undefined;
+    await new Promise((resolve, reject) => {
+      const probes = this.#links.map(async (link) => {
         await this.#probeGateway(link, false);
+        pendingLinks.delete(link);
+        if (link.state !== "down") timer ??= setTimeout(resolve, STRAGGLER_TIMEOUT_MILLIS);
         void this.#probeUntilReady(link, true);
-      }),
-    );
+      });
+      Promise.all(probes).then(resolve, reject);
+    }).finally(() => clearTimeout(timer));
+    for (const { endpoint } of pendingLinks) this.recordSilence(endpoint, startMillis);
     this.#isProbingAll = false;
     this.#selectNearest();
     return this.#links.filter(({ state }) => state !== "down").length;

@@ -115,9 +115,20 @@ const paymentRequestsCodec = list(
     includeCertificate: bool,
   }),
 );
-const SUBMIT_PAYMENTS = { id: 400, request: paymentRequestsCodec, response: list(paymentOutcomeCodec) };
+/** A terminal reverses a refused tap, whereas a wallet relies on the refusal of its only attempt. */
+function areAllTaps(requests: readonly PaymentRequest[]): boolean {
+  return requests.every(({ credential }) => credential !== undefined);
+}
+
+const SUBMIT_PAYMENTS = {
+  id: 400,
+  request: paymentRequestsCodec,
+  response: list(paymentOutcomeCodec),
+  isRepeatable: areAllTaps,
+};
 const SUBMIT_PAYMENTS_WITH_ADVICE = {
   id: 430,
+  isRepeatable: ({ requests }: { requests: readonly PaymentRequest[] }) => areAllTaps(requests),
   request: struct({ requests: paymentRequestsCodec, followedPercent: count }),
   response: struct({ outcomes: list(paymentOutcomeCodec), admitPercent: count }),
 };

@@ -36,6 +36,11 @@ export type Method<Request, Response> = {
   needsNoAttestation?: boolean;
   /** Whether a Node.js process may exit during the call. */
   isBackground?: boolean;
+  /**
+   * Returns whether `request` may be sent once more after a lost connection. The caller then sees only the second
+   * response, and must not conclude from a refusal that the request had no effect.
+   */
+  isRepeatable?(request: Request): boolean;
   /** Returns the IDs of the locks that a key proof for `request` must enclose. */
   listLockIds?(request: Request): readonly Hex[];
 };
@@ -55,7 +60,7 @@ export class CallError extends Error {
 }
 
 export interface Transport {
-  /** Sends one request without retrying it. Rejects with `CallError`. */
+  /** Sends one request, and repeats it only as `Method.isRepeatable` allows. Rejects with `CallError`. */
   call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>, timeoutMillis: number): Promise<R>;
   /** Closes the connection to `endpoint` unless a call uses it. A later call opens a new one. */
   closeIdleConnection?(endpoint: Endpoint): void;

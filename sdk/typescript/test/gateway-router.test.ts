@@ -42,6 +42,15 @@ function getSelectedPorts(router: GatewayRouter): Set<number> {
   return new Set(owners.map((owner) => router.selectNextGateway({ committeeId: 0, owner }, []).port));
 }
 
+test("connecting does not wait for a silent gateway", { timeout: 8_000 }, async (context) => {
+  const { router, silentPorts, advanceClock } = await connectToThreeSites(context, 1);
+  advanceClock(1);
+  silentPorts.add(1);
+
+  assert.equal(await router.probeAll(), 2);
+  assert.ok(!getSelectedPorts(router).has(1));
+});
+
 test("of 24 gateways, three near ones divide the wallets and stay connected", async (context) => {
   const { router, openPorts } = await connectToThreeSites(context, 8);
   assert.deepEqual(

@@ -2,6 +2,7 @@ import { readFile } from "node:fs/promises";
 import http from "node:http";
 import https from "node:https";
 import type { Platform } from "../platform.js";
+import { createLookupOptions, lookUpHost } from "./host-lookup.js";
 import { LevelDatabase } from "./level-database.js";
 import { TlsTransport } from "./tls-transport.js";
 import { createWalletFiles, readKeyFile } from "./wallet-directory.js";
@@ -13,7 +14,7 @@ export const platform: Platform = {
   async postBytes(url, body, signal) {
     const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
       (url.startsWith("https:") ? https : http)
-        .request(url, { method: "POST", signal }, resolve)
+        .request(url, { method: "POST", signal, ...createLookupOptions(lookUpHost) }, resolve)
         .on("socket", (socket) => socket.unref())
         .on("error", reject)
         .end(body);

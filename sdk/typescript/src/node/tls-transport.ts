@@ -9,18 +9,45 @@ import {
   type Method,
   type Transport,
 } from "../transport.js";
+import { createLookupOptions, type HostLookup, lookUpHost } from "./host-lookup.js";
+import { SilenceDetector } from "./silence-detector.js";
 
 const HEADER_BYTES = 12;
 const MAX_BODY_BYTES = 8 << 20;
 const MAX_QUEUED_BYTES = 32 << 20;
 const PING_TIMEOUT_MILLIS = 4_000;
+/** Below the 30 s after which the strictest NATs forget an idle connection. */
+const KEEPALIVE_IDLE_MILLIS = 15_000;
+const REPLACEMENT_TIMEOUT_MILLIS = 3_000;
+/** Follows a replacement that was not needed, so that the clients of a slow server add few handshakes to its load. */
+const REPLACEMENT_PAUSE_MILLIS = 30_000;
+const MAX_FAILED_ADDRESSES = 32;
 const FrameKind = { request: 1, response: 2, error: 3, ping: 4, pong: 5 } as const;
 const errorCodec = struct({ code: enumeration(1, ERROR_CODES), message: string });
+
+type PendingCall = {
+  complete(result: Buffer | CallError): void;
+  writeMillis: number;
+  /** The request, if it may be written once more. */
+  repeatableFrame: Buffer | undefined;
+};
+
+function encodeFrame(kind: number, methodId: number, callId: number, body: Uint8Array): Buffer {
+  const header = Buffer.of(1, kind, ...new Uint8Array(HEADER_BYTES - 2));
+  header.writeUInt16BE(methodId, 2);
+  header.writeUInt32BE(callId, 4);
+  header.writeUInt32BE(body.length, 8);
+  return Buffer.concat([header, body]);
+}
+
+const PING_FRAME = encodeFrame(FrameKind.ping, 0, 0, new Uint8Array());
 
 /** Keeps one TLS connection per endpoint, and opens it on first use. */
 export class TlsTransport implements Transport {
   readonly #connections = new Map<string, Connection>();
   #isClosed = false;
+
+  constructor(readonly lookUp: HostLookup = lookUpHost) {}
 
   async call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>, timeoutMillis: number): Promise<R> {
     if (this.#isClosed) throw new CallError("FAILED_PRECONDITION", "the client is closed");
@@ -29,10 +56,11 @@ export class TlsTransport implements Transport {
     if (connection?.hasOtherTrust(endpoint))
       connection.close("the organization has changed its CA or revoked a certificate");
     if (connection === undefined || connection.isClosed) {
-      connection = new Connection(endpoint, name);
+      connection = new Connection(endpoint, name, this.lookUp, connection?.failedAddresses ?? []);
       this.#connections.set(name, connection);
     }
-    const response = await connection.call(method, encode(method.request, request), timeoutMillis);
+    const isRepeatable = method.isRepeatable?.(request) ?? false;
+    const response = await connection.call(method, encode(method.request, request), isRepeatable, timeoutMillis);
     return decodeResponse(endpoint, method, response);
   }
 
@@ -47,39 +75,31 @@ export class TlsTransport implements Transport {
   }
 }
 
+/**
+ * The calls to one endpoint. When a new socket replaces one that was reset or is silent, the unanswered requests that are
+ * repeatable are sent once more, and the others fail.
+ */
 class Connection {
-  readonly #socket: TLSSocket;
-  readonly #calls = new Map<number, (result: Buffer | CallError) => void>();
+  readonly #calls = new Map<number, PendingCall>();
+  #socket: TLSSocket;
+  #replacement: TLSSocket | undefined;
+  #replacementResumeMillis = 0;
+  #address: string | undefined;
+  /** Undefined until the handshake of `#socket` completes. */
+  #silenceDetector: SilenceDetector | undefined;
   #lastCallId = 0;
   #input: Buffer = Buffer.alloc(0);
   #pingTimer: NodeJS.Timeout | undefined;
+  #isClosed = false;
 
+  /** `failedAddresses` took a connection but completed no handshake. They are tried last, the most recent at the end. */
   constructor(
     readonly endpoint: Endpoint,
     readonly name: string,
+    readonly lookUp: HostLookup,
+    public failedAddresses: readonly string[],
   ) {
-    const { host, port, caCertificate, revokedNames = [] } = endpoint;
-    // The organization's CA identifies the server. The certificate chain is verified; only the host name is not.
-    this.#socket = connect({
-      host,
-      port,
-      ca: caCertificate,
-      minVersion: "TLSv1.3",
-      checkServerIdentity: (_, { subject }) =>
-        revokedNames.includes(String(subject?.CN))
-          ? new Error(`the certificate of ${subject.CN} is revoked`)
-          : undefined,
-    });
-    this.#socket.setNoDelay(true).unref();
-    this.#socket.on("error", (error) => this.close(error.message));
-    this.#socket.on("close", () => this.close("the connection was closed"));
-    this.#socket.on("data", (chunk: Buffer) => {
-      try {
-        this.#handleData(chunk);
-      } catch (error) {
-        this.close(String(error));
-      }
-    });
+    this.#socket = this.#openSocket();
   }
 
   hasOtherTrust({ caCertificate, revokedNames = [] }: Endpoint): boolean {
@@ -94,12 +114,13 @@ class Connection {
   }
 
   get isClosed(): boolean {
-    return this.#socket.destroyed;
+    return this.#isClosed;
   }
 
   call(
     method: Pick<Method<never, unknown>, "id" | "isBackground">,
     body: Uint8Array,
+    isRepeatable: boolean,
     timeoutMillis: number,
   ): Promise<Buffer> {
     if (this.#socket.writableLength > MAX_QUEUED_BYTES)
@@ -118,35 +139,134 @@ class Connection {
         this.#sendPing();
       }, timeoutMillis);
       if (method.isBackground) timer.unref();
-      this.#calls.set(callId, completeCall);
-      this.#writeFrame(FrameKind.request, method.id, callId, body);
+      const frame = encodeFrame(FrameKind.request, method.id, callId, body);
+      const repeatableFrame = isRepeatable ? frame : undefined;
+      this.#calls.set(callId, { complete: completeCall, writeMillis: performance.now(), repeatableFrame });
+      this.#socket.write(frame);
+      this.#silenceDetector?.recordWrite();
     });
   }
 
   close(reason: string): void {
+    if (this.#isClosed) return;
+    this.#isClosed = true;
+    const address = this.#address;
+    if (address !== undefined && this.#silenceDetector === undefined) {
+      const others = this.failedAddresses.filter((other) => other !== address);
+      this.failedAddresses = [...others, address].slice(-MAX_FAILED_ADDRESSES);
+    }
     this.#socket.destroy();
+    this.#replacement?.destroy();
+    this.#stopTimers();
+    for (const call of this.#calls.values()) call.complete(new CallError("UNAVAILABLE", `${this.name}: ${reason}`));
+  }
+
+  /** A later socket uses the address of the first, so that it does not wait for DNS. */
+  #openSocket(): TLSSocket {
+    const { host, port, caCertificate, revokedNames = [] } = this.endpoint;
+    const getRank = ({ address }: { address: string }) => this.failedAddresses.indexOf(address);
+    let startMillis = performance.now();
+    // The organization's CA identifies the server. The certificate chain is verified; only the host name is not.
+    const socket = connect({
+      host: this.#address ?? host.replace(/^\[(.*)\]$/, "$1"),
+      port,
+      ...createLookupOptions(async (name) =>
+        [...(await this.lookUp(name))].sort((first, second) => getRank(first) - getRank(second)),
+      ),
+      ca: caCertificate,
+      minVersion: "TLSv1.3",
+      checkServerIdentity: (_, { subject }) =>
+        revokedNames.includes(String(subject?.CN))
+          ? new Error(`the certificate of ${subject.CN} is revoked`)
+          : undefined,
+    });
+    socket.unref();
+    socket.on("connect", () => {
+      socket.setNoDelay(true).setKeepAlive(true, KEEPALIVE_IDLE_MILLIS);
+      this.#address = socket.remoteAddress;
+      startMillis = performance.now();
+    });
+    socket.on("secureConnect", () => this.#handleHandshake(socket, performance.now() - startMillis));
+    socket.on("error", (error) => {
+      const causes: Error[] = error instanceof AggregateError ? error.errors : [error];
+      this.#handleSocketLoss(socket, causes.map(({ message }) => message).join("; "));
+    });
+    socket.on("end", () => this.#handleSocketLoss(socket, "the connection was closed"));
+    socket.on("close", () => this.#handleSocketLoss(socket, "the connection was closed"));
+    socket.on("data", (chunk: Buffer) => {
+      try {
+        if (socket === this.#socket) this.#handleData(chunk);
+      } catch (error) {
+        this.close(String(error));
+      }
+    });
+    return socket;
+  }
+
+  #handleHandshake(socket: TLSSocket, roundTripMillis: number): void {
+    if (socket === this.#replacement) this.#switchSocket(socket, "the connection was silent and has been replaced");
+    this.#silenceDetector = new SilenceDetector(
+      roundTripMillis,
+      () => socket.write(PING_FRAME),
+      () => this.#openReplacement(),
+    );
+    if (!this.isIdle) this.#silenceDetector.recordWrite();
+  }
+
+  #openReplacement(): void {
+    if (this.#replacement !== undefined || performance.now() < this.#replacementResumeMillis) return;
+    const socket = this.#openSocket();
+    this.#replacement = socket;
+    // A server that has taken the TCP connection is slow, and a further attempt would add to its load.
+    setTimeout(() => socket.connecting && socket.destroy(), REPLACEMENT_TIMEOUT_MILLIS).unref();
+  }
+
+  #handleSocketLoss(socket: TLSSocket, reason: string): void {
+    if (this.#isClosed) return;
+    if (socket === this.#replacement) {
+      this.#replacement = undefined;
+      // The next request starts another attempt.
+      this.#silenceDetector?.reset();
+    } else if (socket === this.#socket) {
+      const hasRepeatableCall = [...this.#calls.values()].some((call) => call.repeatableFrame !== undefined);
+      if (this.#silenceDetector === undefined || !hasRepeatableCall) this.close(reason);
+      else this.#switchSocket(this.#replacement ?? this.#openSocket(), reason);
+    }
+  }
+
+  #switchSocket(socket: TLSSocket, reason: string): void {
+    this.#socket.destroy();
+    this.#stopTimers();
+    this.#socket = socket;
+    this.#replacement = undefined;
+    this.#silenceDetector = undefined;
+    this.#input = Buffer.alloc(0);
+    for (const call of this.#calls.values()) {
+      if (call.repeatableFrame === undefined) call.complete(new CallError("UNAVAILABLE", `${this.name}: ${reason}`));
+      else socket.write(call.repeatableFrame);
+      call.repeatableFrame = undefined;
+    }
+  }
+
+  #stopTimers(): void {
+    this.#silenceDetector?.reset();
     clearTimeout(this.#pingTimer);
-    for (const completeCall of this.#calls.values())
-      completeCall(new CallError("UNAVAILABLE", `${this.name}: ${reason}`));
+    this.#pingTimer = undefined;
   }
 
   #sendPing(): void {
     if (this.#pingTimer !== undefined) return;
     this.#pingTimer = setTimeout(() => this.close("a ping timed out"), PING_TIMEOUT_MILLIS).unref();
-    this.#writeFrame(FrameKind.ping, 0, 0, new Uint8Array());
-  }
-
-  #writeFrame(kind: number, methodId: number, callId: number, body: Uint8Array): void {
-    const header = Buffer.of(1, kind, ...new Uint8Array(HEADER_BYTES - 2));
-    header.writeUInt16BE(methodId, 2);
-    header.writeUInt32BE(callId, 4);
-    header.writeUInt32BE(body.length, 8);
-    this.#socket.write(Buffer.concat([header, body]));
+    this.#socket.write(PING_FRAME);
   }
 
   #handleData(chunk: Buffer): void {
-    clearTimeout(this.#pingTimer);
-    this.#pingTimer = undefined;
+    this.#stopTimers();
+    if (this.#replacement !== undefined) {
+      this.#replacement.destroy();
+      this.#replacement = undefined;
+      this.#replacementResumeMillis = performance.now() + REPLACEMENT_PAUSE_MILLIS;
+    }
     this.#input = Buffer.concat([this.#input, chunk]);
     while (this.#input.length >= HEADER_BYTES) {
       const frame = this.#input;
@@ -166,12 +286,14 @@ class Connection {
   }
 
   #handleFrame(kind: number, callId: number, body: Buffer): void {
+    const call = this.#calls.get(callId);
+    if (call !== undefined) this.#silenceDetector?.recordLatency(performance.now() - call.writeMillis);
     if (kind === FrameKind.response) {
-      this.#calls.get(callId)?.(body);
+      call?.complete(body);
     } else if (kind === FrameKind.error) {
       const { code, message } = decode(errorCodec, body);
       if (callId === 0) this.close(`${code}: ${message}`);
-      else this.#calls.get(callId)?.(new CallError(code, message));
+      else call?.complete(new CallError(code, message));
     } else {
       requireValid(kind === FrameKind.pong, `unexpected frame kind ${kind}`);
     }

@@ -1,5 +1,6 @@
 package org.signonce.client.dispatch;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -30,6 +31,8 @@ public final class GatewayRouter {
 
     /** A client that sends nothing for this long stops probing, and forgets which gateways have failed. */
     private static final long IDLE_MILLIS = 60_000;
+
+    private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Environment environment;
     private final NetworkDirectory directory;
@@ -154,20 +157,37 @@ public final class GatewayRouter {
         return !areAllDown();
     }
 
-    /** Measures the distance of every gateway, and reports how many take payments. */
+    /**
+     * Measures the distance of every gateway, and reports how many take payments. Once one does, the others have {@link
+     * #STRAGGLER_TIMEOUT} to answer, so that a silent host or name server does not delay the client.
+     */
     public void probeAll(Consumer<Integer> callback) {
-        lastUseMillis = environment.getMonotonicMillis();
+        long startMillis = environment.getMonotonicMillis();
+        lastUseMillis = startMillis;
         isProbingAll = true;
-        List<Boolean> results = new ArrayList<>();
-        links.values()
-                .forEach(link -> link.probeGateway(() -> {
-                    results.add(link.getState() != GatewayLink.State.DOWN);
-                    if (results.size() == links.size()) {
-                        isProbingAll = false;
-                        selectNearest();
-                        callback.accept(Collections.frequency(results, true));
-                    }
-                }));
+        List<GatewayLink> pendingLinks = new ArrayList<>(links.values());
+        Runnable finishProbes = () -> {
+            pendingLinks.forEach(link -> link.recordSilence(startMillis));
+            pendingLinks.clear();
+            isProbingAll = false;
+            selectNearest();
+            callback.accept((int) links.values().stream()
+                    .filter(link -> link.getState() != GatewayLink.State.DOWN)
+                    .count());
+        };
+        for (GatewayLink link : links.values()) {
+            link.probeGateway(() -> {
+                if (pendingLinks.remove(link) && pendingLinks.isEmpty()) {
+                    finishProbes.run();
+                } else if (link.getState() != GatewayLink.State.DOWN) {
+                    environment.schedule(STRAGGLER_TIMEOUT, () -> {
+                        if (!pendingLinks.isEmpty()) {
+                            finishProbes.run();
+                        }
+                    });
+                }
+            });
+        }
     }
 
     GatewayLink getLink(Endpoint gateway) {

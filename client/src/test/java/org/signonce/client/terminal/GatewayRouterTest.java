@@ -48,6 +48,22 @@ class GatewayRouterTest {
     }
 
     @Test
+    void connectsWithoutWaitingForASilentGateway() {
+        var fixture = new DispatchFixture(1, 1);
+        Endpoint silent = fixture.endpoints.getFirst();
+        fixture.getMachine(silent).pause();
+        long startMillis = fixture.environment.getMonotonicMillis();
+
+        assertThat(fixture.simulation.<Integer>await(fixture.router::probeAll)).isEqualTo(2);
+
+        assertThat(fixture.environment.getMonotonicMillis() - startMillis).isLessThan(3_000);
+        assertThat(listSelectedGateways(fixture, 0)).doesNotContain(silent);
+        fixture.getMachine(silent).resume();
+        fixture.runMillis(1_000);
+        assertThat(fixture.simulation.<Integer>await(fixture.router::probeAll)).isEqualTo(3);
+    }
+
+    @Test
     void usesAnotherSiteUntilTheNearGatewayIsBackAndWarm() {
         DispatchFixture fixture = connectToThreeSites(1, 1);
         Endpoint near = fixture.selectGateway();

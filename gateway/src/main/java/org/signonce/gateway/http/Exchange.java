@@ -29,10 +29,14 @@ import java.util.Date;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.production.NettyChannels;
 
 /** Sends the response to one request: either whole, or as a stream. Writes to a closed connection are discarded. */
 final class Exchange {
     static final String ADMIT_PERCENT_HEADER = "Signonce-Admit-Percent";
+
+    /** Otherwise the kernel buffers megabytes, and completes no write until a slow client has read a third of them. */
+    private static final int MAX_UNSENT_STREAM_BYTES = 128 << 10;
 
     private static final ObjectMapper MAPPER = Json.getMapper()
             .copy()
@@ -82,6 +86,11 @@ final class Exchange {
         return channel.isActive();
     }
 
+    /** Returns whether this is a stream whose client has shown no progress for a long time. */
+    boolean isStalled() {
+        return connection.isStalled();
+    }
+
     long getConnectionId() {
         return connection.getId();
     }
@@ -123,6 +132,7 @@ final class Exchange {
 
     void startStream(String contentType) {
         isStreaming = true;
+        NettyChannels.limitUnsentBytes(channel, MAX_UNSENT_STREAM_BYTES);
         var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         // HTTP/1.0 has no chunks, so the end of the connection ends the body.
         boolean isChunked = requestVersion.minorVersion() > 0;
@@ -192,7 +202,12 @@ final class Exchange {
     }
 
     private void writeMessage(HttpObject message, Runnable onWritten) {
+        int chunkCount = isStreaming ? 1 : 0;
+        connection.addPendingChunks(chunkCount);
         var _ = channel.writeAndFlush(message)
-                .addListener(write -> connection.handleWrite(write.isSuccess(), onWritten));
+                .addListener(write -> connection.handleWrite(write.isSuccess(), () -> {
+                    connection.addPendingChunks(-chunkCount);
+                    onWritten.run();
+                }));
     }
 }

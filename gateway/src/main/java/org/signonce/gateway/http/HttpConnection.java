@@ -43,7 +43,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** For the handshake and the first request's head, and for each body. */
     private static final long READ_TIMEOUT_MILLIS = 10_000;
 
-    /** Between the writes of a response. Between requests there is no timeout, so a quiet gate needs no new handshake. */
+    /**
+     * Between the writes of a response. Between requests there is no timeout, so a quiet gate needs no new handshake. A
+     * stream that waits longer for its client only counts as stalled: TCP shows a slow reader's progress in steps that can be
+     * minutes apart.
+     */
     private static final long WRITE_TIMEOUT_MILLIS = 120_000;
 
     private static final Duration DELAY_AFTER_REFUSAL = Duration.ofMillis(100);
@@ -74,6 +78,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable PartialRequest partial;
     private int reservedBytes;
     private long deadlineMillis;
+    private int pendingChunkCount;
 
     /** The end of the last delay after a refusal. That delay must not pass for a queue. */
     private long resumeNanos = Long.MIN_VALUE;
@@ -135,7 +140,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     boolean isExpired() {
-        return environment.getMonotonicMillis() >= deadlineMillis;
+        return pendingChunkCount == 0 && environment.getMonotonicMillis() >= deadlineMillis;
+    }
+
+    boolean isStalled() {
+        return pendingChunkCount > 0 && environment.getMonotonicMillis() >= deadlineMillis;
+    }
+
+    /** Counts the writes of a stream that the socket has yet to take. */
+    void addPendingChunks(int delta) {
+        pendingChunkCount += delta;
     }
 
     void clearIdleTimeout() {

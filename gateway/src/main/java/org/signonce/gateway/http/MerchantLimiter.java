@@ -1,7 +1,9 @@
 package org.signonce.gateway.http;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -10,6 +12,7 @@ final class MerchantLimiter {
     private final int maxCount;
     private final int maxCountPerMerchant;
     private final Map<PublicKey, Integer> countsByMerchant = new HashMap<>();
+    private final Map<Exchange, PublicKey> merchantsByExchange = new LinkedHashMap<>();
     private int totalCount;
 
     MerchantLimiter(int maxCount, int maxCountPerMerchant) {
@@ -17,16 +20,41 @@ final class MerchantLimiter {
         this.maxCountPerMerchant = maxCountPerMerchant;
     }
 
-    /** Returns an action that runs {@code action} if the limits allow it, and otherwise answers {@code overloaded}. */
+    /**
+     * Returns an action that runs {@code action} if the limits allow it, and otherwise answers {@code overloaded}. At a limit
+     * it first aborts a {@linkplain Exchange#isStalled stalled} stream, if that makes room.
+     */
     Consumer<Exchange> limitAction(PublicKey merchant, Consumer<Exchange> action) {
         return exchange -> {
-            if (tryAcquire(merchant, 1)) {
-                exchange.addEndListener(() -> release(merchant, 1));
+            if (tryAcquire(merchant, 1) || (tryAbortStalledStream(merchant) && tryAcquire(merchant, 1))) {
+                merchantsByExchange.put(exchange, merchant);
+                exchange.addEndListener(() -> removeExchange(exchange));
                 action.accept(exchange);
             } else {
                 exchange.sendError(ApiError.OVERLOADED);
             }
         };
+    }
+
+    private boolean tryAbortStalledStream(PublicKey merchant) {
+        boolean isAtOwnLimit = countsByMerchant.getOrDefault(merchant, 0) >= maxCountPerMerchant;
+        Optional<Exchange> stalled = merchantsByExchange.entrySet().stream()
+                .filter(entry -> !isAtOwnLimit || entry.getValue().equals(merchant))
+                .map(Map.Entry::getKey)
+                .filter(Exchange::isStalled)
+                .findFirst();
+        stalled.ifPresent(exchange -> {
+            removeExchange(exchange);
+            exchange.sendError(ApiError.OVERLOADED);
+        });
+        return stalled.isPresent();
+    }
+
+    private void removeExchange(Exchange exchange) {
+        PublicKey merchant = merchantsByExchange.remove(exchange);
+        if (merchant != null) {
+            release(merchant, 1);
+        }
     }
 
     boolean tryAcquire(PublicKey merchant, int count) {

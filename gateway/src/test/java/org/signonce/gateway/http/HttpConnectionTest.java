@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.Writer;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,6 +33,10 @@ import org.signonce.runtime.production.ProductionEnvironment;
 /** One connection on a real socket without TLS, whose monotonic clock the test can advance. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpConnectionTest {
+    /** Exceeds the kernel's buffers of both ends. */
+    private static final int REPORT_BYTES = 64 << 20;
+
+    private final MerchantLimiter limiter = new MerchantLimiter(1, 1);
     private final TestNetwork keys = new TestNetwork(1);
     private final TokenAuthority tokens = new TokenAuthority(TokenAuthority.generateSecret(keys.random));
     private final String apiKey =
@@ -55,6 +60,13 @@ class HttpConnectionTest {
             exchange.startStream("text/plain");
             exchange.sendChunk(Exchange.encodeJson(List.of((1L << 53) - 1, (1L << 53) + 1)), exchange::endStream);
         });
+        router.addRoute(
+                HttpMethod.GET,
+                "/a/report",
+                request -> limiter.limitAction(request.credential().merchant(), exchange -> {
+                    exchange.startStream("text/plain");
+                    exchange.sendChunk("x".repeat(REPORT_BYTES).getBytes(US_ASCII), exchange::endStream);
+                }));
         var server = new HttpServer(environment, tokens, router);
         var shiftedEnvironment = (Environment) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
@@ -65,8 +77,9 @@ class HttpConnectionTest {
         Channel listener = environment
                 .getInboundConnections()
                 .bindServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), channel -> {
-                    connection.complete(new HttpConnection(shiftedEnvironment, server, channel, -1));
-                    channel.pipeline().addLast(new HttpServerCodec(), connection.join());
+                    var accepted = new HttpConnection(shiftedEnvironment, server, channel, -1);
+                    connection.complete(accepted);
+                    channel.pipeline().addLast(new HttpServerCodec(), accepted);
                 })
                 .syncUninterruptibly()
                 .channel();
@@ -101,6 +114,26 @@ class HttpConnectionTest {
         assertThat(isExpired()).isFalse();
         sendRequest(200, 100);
         assertThat(readHead()).contains("200 ok");
+    }
+
+    @Test
+    void streamWaitsForASlowReader() throws Exception {
+        beginReport();
+        clockOffsetMillis.set(Duration.ofHours(1).toMillis());
+
+        assertThat(isExpired()).isFalse();
+        assertThat(readReportBytes()).isEqualTo(REPORT_BYTES);
+    }
+
+    @Test
+    void stalledStreamEndsOnlyWhenAnotherRequestNeedsItsSlot() throws Exception {
+        beginReport();
+        assertThat(requestSecondReport()).contains("503");
+
+        clockOffsetMillis.set(Duration.ofMinutes(3).toMillis());
+
+        assertThat(requestSecondReport()).contains("200");
+        assertThat(readReportBytes()).isLessThan(REPORT_BYTES);
     }
 
     @Test
@@ -159,6 +192,28 @@ class HttpConnectionTest {
                 .contains("connection: close")
                 .doesNotContain("chunked");
         assertThat(reader.lines()).containsExactly("[9007199254740991,\"9007199254740993\"]");
+    }
+
+    private void beginReport() throws Exception {
+        sendHead("GET /a/report HTTP/1.0");
+        assertThat(readHead()).contains("200");
+        // The write of the head ends in tasks on the I/O thread and then on the event loop.
+        ioThread.submit(() -> {}).sync();
+        environment.runOnLoop(() -> {});
+    }
+
+    private long readReportBytes() throws IOException {
+        return reader.transferTo(Writer.nullWriter());
+    }
+
+    private String requestSecondReport() throws IOException {
+        try (var second = new Socket(socket.getInetAddress(), socket.getPort())) {
+            second.getOutputStream()
+                    .write("GET /a/report HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
+                            .formatted(apiKey)
+                            .getBytes(US_ASCII));
+            return new BufferedReader(new InputStreamReader(second.getInputStream(), US_ASCII)).readLine();
+        }
     }
 
     private void sendHead(String start) throws IOException {

@@ -122,7 +122,7 @@ public final class VoteBatch {
 
     private EncodedRequest<VoteResponse> createRequest(byte[] voteRequest, int[] indexes) {
         if (proofsBySpendId.isEmpty()) {
-            return new EncodedRequest<>(GuarantorMethods.VOTE, voteRequest);
+            return new EncodedRequest<>(GuarantorMethods.VOTE, voteRequest, /* isRepeatable= */ true);
         }
         List<ReversalProof> proofs = Arrays.stream(indexes)
                 .mapToObj(index -> Objects.requireNonNull(

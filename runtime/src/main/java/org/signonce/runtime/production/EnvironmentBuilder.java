@@ -1,9 +1,12 @@
 package org.signonce.runtime.production;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.crypto.NetworkId;
@@ -26,6 +29,7 @@ public final class EnvironmentBuilder {
     boolean pacesEventLoop;
     int maxInboundConnections = InboundConnections.computeMaxCount();
     boolean exitsOnHalt;
+    Function<String, List<InetAddress>> hostLookup = HostResolver::lookUpAddresses;
     private @Nullable Path dataDirectory;
     private boolean createsDataDirectory;
 

@@ -47,7 +47,6 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter implements 
 
     final void initializeChannel(SslContext tlsContext) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, MAX_READ_BYTES)

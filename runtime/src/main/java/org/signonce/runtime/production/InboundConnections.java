@@ -69,7 +69,6 @@ public final class InboundConnections {
                 .group(acceptThread, ioThreads)
                 .channelFactory(NettyChannels::createServerChannel)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void handlerAdded(ChannelHandlerContext context) {
@@ -90,6 +89,7 @@ public final class InboundConnections {
                     @Override
                     protected void initChannel(Channel channel) {
                         trackChannel(channel);
+                        NettyChannels.enableKeepAlive(channel);
                         acceptor.accept(channel);
                     }
                 })

@@ -1,24 +1,86 @@
 package org.signonce.runtime.production;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
+import jdk.net.ExtendedSocketOptions;
 
 /** Selects Netty's native epoll transport where it is available, and NIO elsewhere. */
 public final class NettyChannels {
     private static final int TCP_ESTABLISHED = 1;
 
+    /** Below the 30 s after which the strictest NATs forget an idle connection. */
+    private static final int KEEPALIVE_IDLE_SECONDS = 15;
+
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
+    private static final int KEEPALIVE_PROBE_COUNT = 4;
+
+    /** The resolution of the times that the kernel reports for a socket, at worst. */
+    private static final long KERNEL_TICK_MILLIS = 10;
+
+    /** How much of a socket's recent output the peer's kernel is known to have received. */
+    enum Acknowledgment {
+        NONE,
+        PARTIAL,
+        COMPLETE
+    }
+
     private NettyChannels() {}
+
+    /**
+     * Makes the kernel probe {@code channel} while it is idle. That keeps its entry in NATs and firewalls, and closes it if
+     * the entry or the peer is gone. Neither process wakes up for a probe.
+     */
+    static void enableKeepAlive(Channel channel) {
+        ChannelConfig config = channel.config();
+        config.setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (channel instanceof EpollSocketChannel) {
+            config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+            config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
+            config.setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT);
+        } else {
+            config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
+            config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEPALIVE_INTERVAL_SECONDS);
+            config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBE_COUNT);
+        }
+    }
+
+    /** Makes the kernel accept no more output while it holds {@code maxBytes} that it has not sent. Needs epoll. */
+    public static void limitUnsentBytes(Channel channel, long maxBytes) {
+        channel.eventLoop().execute(() -> {
+            if (channel instanceof EpollSocketChannel socket && socket.isOpen()) {
+                socket.config().setTcpNotSentLowAt(maxBytes);
+            }
+        });
+    }
+
+    /** Covers the output since the {@link System#nanoTime} {@code sinceNanos}. Without epoll it returns {@code NONE}. */
+    static Acknowledgment readAcknowledgment(Channel channel, long sinceNanos) {
+        if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
+            return Acknowledgment.NONE;
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        if (info.unacked() == 0) {
+            return Acknowledgment.COMPLETE;
+        }
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sinceNanos);
+        return info.lastAckRecv() <= elapsedMillis + KERNEL_TICK_MILLIS ? Acknowledgment.PARTIAL : Acknowledgment.NONE;
+    }
 
     public static IoHandlerFactory createIoHandlerFactory() {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();

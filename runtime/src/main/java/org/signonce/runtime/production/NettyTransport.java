@@ -1,14 +1,10 @@
 package org.signonce.runtime.production;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLException;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Cancellable;
@@ -20,8 +16,6 @@ import org.signonce.runtime.transport.Transport;
 
 /** Keeps at most one outgoing connection per endpoint and opens it on first use. */
 final class NettyTransport implements Transport {
-    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
-
     /** Bounds the sockets and pending lookups that one organization's routing tables can cause. */
     private static final int MAX_CONNECTIONS_PER_ORGANIZATION = 1024;
 
@@ -34,9 +28,8 @@ final class NettyTransport implements Transport {
     private final NetworkId networkId;
     private final Map<String, Map<Endpoint, ClientConnection>> connectionsByOrganization = new HashMap<>();
 
-    NettyTransport(
-            ProductionEnvironment environment, EventLoop eventLoop, TlsContexts tlsContexts, NetworkId networkId) {
-        this.resolver = new HostResolver(environment, HostResolver::lookUpAddress);
+    NettyTransport(HostResolver resolver, EventLoop eventLoop, TlsContexts tlsContexts, NetworkId networkId) {
+        this.resolver = resolver;
         this.eventLoop = eventLoop;
         this.tlsContexts = tlsContexts;
         this.networkId = networkId;
@@ -100,38 +93,10 @@ final class NettyTransport implements Transport {
     }
 
     private ClientConnection openConnection(Endpoint endpoint) {
-        Channel channel = NettyChannels.createClientChannel();
         ClientConnection connection = new ClientConnection(
-                eventLoop, channel, endpoint, networkId, tlsContexts, closed -> removeConnection(endpoint, closed));
-        eventLoop
-                .getGroup()
-                .register(channel)
-                .addListener(_ ->
-                        resolver.resolveEndpoint(endpoint, address -> connectChannel(connection, endpoint, address)));
+                eventLoop, endpoint, networkId, tlsContexts, closed -> removeConnection(endpoint, closed));
+        resolver.resolveHost(endpoint, connection::connect);
         return connection;
-    }
-
-    private void connectChannel(ClientConnection connection, Endpoint endpoint, InetSocketAddress address) {
-        if (!connection.channel.isOpen()) {
-            connection.closeConnection("closed before the address was resolved");
-            return;
-        }
-        if (address.isUnresolved()) {
-            connection.closeConnection("cannot resolve the host name");
-            return;
-        }
-        try {
-            connection.initializeChannel(tlsContexts.getClientContext(endpoint.organization()));
-        } catch (SSLException exception) {
-            connection.closeConnection(String.valueOf(exception.getMessage()));
-            return;
-        }
-        connection.channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
-        connection.channel.connect(address).addListener(result -> {
-            if (!result.isSuccess()) {
-                connection.closeConnection(String.valueOf(result.cause().getMessage()));
-            }
-        });
     }
 
     private void removeConnection(Endpoint endpoint, ClientConnection connection) {

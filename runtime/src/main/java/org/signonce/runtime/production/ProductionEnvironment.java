@@ -61,6 +61,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     private final InboundConnections inboundConnections;
     private final ForkJoinPool workers;
     private final ExecutorService diskThreads;
+    private final HostResolver resolver;
     private final NettyTransport transport;
     private final RpcNetwork network;
     private final RpcServer server;
@@ -100,7 +101,8 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
         this.diskThreads = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name(name + "-disk-", 0).daemon().factory());
         String organization = builder.identity == null ? null : builder.identity.getOrganization();
-        this.transport = new NettyTransport(this, eventLoop, tlsContexts, builder.networkId);
+        this.resolver = new HostResolver(eventLoop, builder.hostLookup);
+        this.transport = new NettyTransport(resolver, eventLoop, tlsContexts, builder.networkId);
         this.network = new RpcNetwork(this, builder.networkId, organization, transport);
         this.server = new RpcServer(eventLoop, inboundConnections, tlsContexts, network, organization);
         metrics.registerGauge("signonce_rpc_connections", "Open incoming connections.", server::getConnectionCount);
@@ -266,7 +268,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
 
     /** Returns a network that shares no connection with any other of this environment. Use it on the event loop. */
     public ClientNetwork createClientNetwork() {
-        var transport = new NettyTransport(this, eventLoop, tlsContexts, networkId);
+        var transport = new NettyTransport(resolver, eventLoop, tlsContexts, networkId);
         return new ClientNetwork(transport, new RpcNetwork(this, networkId, null, transport));
     }
 

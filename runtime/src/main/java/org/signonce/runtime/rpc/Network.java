@@ -5,9 +5,9 @@ import java.util.function.Consumer;
 import org.signonce.protocol.rpc.Method;
 
 /**
- * Request/response RPC. Connections open on first use. The network never retries a call, but a handler must tolerate
- * requests that are lost, delayed, duplicated or reordered: requests to one endpoint arrive in call order only while one
- * connection lasts.
+ * Request/response RPC. Connections open on first use. The network repeats a call only if {@link Method#isRepeatable}
+ * allows it, but every handler must tolerate requests that are lost, delayed, duplicated or reordered: requests to one
+ * endpoint arrive in call order only while one connection lasts.
  */
 public interface Network {
     /** The largest encoded request or response. */

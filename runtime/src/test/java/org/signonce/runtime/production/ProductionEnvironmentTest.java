@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,12 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.signonce.runtime.config.ConfigException;
-import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.storage.MissingDataException;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.StorageException;
@@ -157,31 +153,6 @@ class ProductionEnvironmentTest {
                 environment.schedule(Duration.ofMillis(3), () -> callback.accept(fired));
             });
             assertThat(events).containsExactly("first");
-        }
-    }
-
-    @Test
-    void shouldKeepWorkingWhileOneOrganizationsLookupBlocks() {
-        CompletableFuture<InetSocketAddress> slowLookup = new CompletableFuture<>();
-        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
-        try (ProductionEnvironment environment =
-                createBuilder().setWorkerCount(1).build()) {
-            HostResolver resolver = new HostResolver(
-                    environment, endpoint -> endpoint.organization().equals("slow") ? slowLookup.join() : address);
-            CompletableFuture<InetSocketAddress> blocked =
-                    environment.submit(callback -> resolver.resolveEndpoint(Endpoint.parse("slow@name:1"), callback));
-            for (String text : List.of("other@name:1", "slow@127.0.0.1:1")) {
-                assertThat(environment
-                                .<InetSocketAddress>await(
-                                        callback -> resolver.resolveEndpoint(Endpoint.parse(text), callback))
-                                .getPort())
-                        .isEqualTo(1);
-            }
-            assertThat(environment.<Integer>await(callback -> environment.offload(() -> 7, callback)))
-                    .isEqualTo(7);
-            assertThat(blocked).isNotDone();
-            slowLookup.complete(address);
-            assertThat(blocked.join()).isEqualTo(address);
         }
     }
 

@@ -24,12 +24,14 @@ public final class GatewayMethods {
      * An empty list is a probe. It fails with {@code UNAVAILABLE} while the gateway takes no payments, and with {@code
      * OVERLOADED} while it takes them but is still warming up.
      */
-    public static final Method<List<PaymentRequest>, List<PaymentOutcome>> SUBMIT_PAYMENTS = new Method<>(
-            400,
-            "gateway.submit_payments",
-            Access.PUBLIC,
-            createBatchCodec(PaymentRequest::readFrom),
-            createBatchCodec(PaymentOutcome::readFrom));
+    public static final Method<List<PaymentRequest>, List<PaymentOutcome>> SUBMIT_PAYMENTS = new Method<
+                    List<PaymentRequest>, List<PaymentOutcome>>(
+                    400,
+                    "gateway.submit_payments",
+                    Access.PUBLIC,
+                    createBatchCodec(PaymentRequest::readFrom),
+                    createBatchCodec(PaymentOutcome::readFrom))
+            .asRepeatableIf(GatewayMethods::areAllTaps);
 
     /** Returns the gateway's upper bound on ledger time in milliseconds, or fails with {@code UNAVAILABLE}. */
     public static final Method<Empty, Long> GET_TIME_BOUND = new Method<>(
@@ -90,11 +92,12 @@ public final class GatewayMethods {
 
     /** Like {@link #SUBMIT_PAYMENTS}, for a terminal that has just met an overload. */
     public static final Method<AdvisedPayments, AdvisedOutcomes> SUBMIT_PAYMENTS_WITH_ADVICE = new Method<>(
-            430,
-            "gateway.submit_payments_with_advice",
-            Access.PUBLIC,
-            Codec.of(AdvisedPayments::readFrom),
-            Codec.of(AdvisedOutcomes::readFrom));
+                    430,
+                    "gateway.submit_payments_with_advice",
+                    Access.PUBLIC,
+                    Codec.of(AdvisedPayments::readFrom),
+                    Codec.of(AdvisedOutcomes::readFrom))
+            .asRepeatableIf(advised -> areAllTaps(advised.requests()));
 
     /** Collects the operators' statements for each order and submits them to the ledger, for any caller. It stores nothing. */
     public static final Method<List<ReleaseOrder>, List<ReleaseOutcome>> RELEASE_COINS = new Method<>(
@@ -105,6 +108,11 @@ public final class GatewayMethods {
             Codec.of(ReleaseOutcome::readFrom).toListCodec("outcome count", ReleaseRequest.MAX_LIST_SIZE));
 
     private GatewayMethods() {}
+
+    /** A terminal reverses a refused tap, whereas a wallet relies on the refusal of its only attempt. */
+    private static boolean areAllTaps(List<PaymentRequest> requests) {
+        return requests.stream().allMatch(request -> request.credential() != null);
+    }
 
     private static <T extends Encodable> Codec<List<T>> createBatchCodec(Function<ByteReader, T> reader) {
         return Codec.of(reader).toListCodec("batch size", MAX_BATCH_SIZE);

@@ -12,7 +12,12 @@ import org.signonce.protocol.rpc.Method;
 public final class GuarantorMethods {
     /** Asks the primary of a shard to vote. Idempotent: the same spend gets a vote again while its record is exact. */
     public static final Method<VoteRequest, VoteResponse> VOTE = new Method<>(
-            100, "guarantor.vote", Access.PUBLIC, Codec.of(VoteRequest::readFrom), Codec.of(VoteResponse::readFrom));
+                    100,
+                    "guarantor.vote",
+                    Access.PUBLIC,
+                    Codec.of(VoteRequest::readFrom),
+                    Codec.of(VoteResponse::readFrom))
+            .asRepeatable();
 
     /** Returns the routing table as the called node knows it. */
     public static final Method<Empty, RoutingTable> GET_ROUTING_TABLE = new Method<>(
