@@ -498,7 +498,7 @@ components:
           minimum: 0
           maximum: 64
           default: 0
-          description: Votes beyond the threshold. A committee with too few unconvicted members gives `insufficient_votes`.
+          description: Votes beyond the threshold. A committee with too few unconvicted members gives `pending` with the reason `insufficient_votes`.
     Payment:
       type: object
       description: The answer to a submission has no `paid_amount`, `refunded_amount` or `owed_amount`. All others have the three.
@@ -550,3 +550,7 @@ components:
             message: {type: string}
             param: {type: [string, "null"], description: The offending field or header.}
             retryable: {type: boolean}
+            reason:
+              type: string
+              enum: [conflict, lock_expired, insufficient_votes, reversed, wrong_payment_id, reversal_key_unregistered]
+              description: Only with `pending`. The refusal that ended this attempt, although nothing proves that the payment never settles.

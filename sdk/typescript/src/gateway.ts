@@ -54,8 +54,10 @@ const SETTLEMENT_STATES = [
 
 export type Credential = { merchant: Hex; terminalId: bigint | undefined; token: Hex };
 export type Refused = { kind: "refused"; code: RefusalCode };
+/** `reason` is the refusal that ended the attempt, although nothing proves that the spend is never paid. */
+export type Pending = { kind: "pending"; reason?: RefusalCode };
 export type PaymentOutcome =
-  { kind: "accepted"; certificate: Certificate | undefined } | Refused | { kind: "timed_out" } | { kind: "pending" };
+  { kind: "accepted"; certificate: Certificate | undefined } | Refused | { kind: "timed_out" } | Pending;
 export type SettlementAmounts = {
   /** What the ledger has credited to the payee for the spend, before refunds. */
   paidAmount: bigint;
@@ -80,7 +82,9 @@ export type Refund = { spend: Spend; refundId: bigint; amount: bigint };
 const credentialCodec = struct<Credential>({ merchant: keyCodec, terminalId: optional(varint), token: hashCodec });
 const refusedCodec = struct({ code: refusalCodeCodec });
 
-export const paymentOutcomeCodec = union<PaymentOutcome | { kind: "in_progress" }>({
+export const paymentOutcomeCodec = union<
+  Exclude<PaymentOutcome, Pending> | { kind: "pending" } | { kind: "in_progress" }
+>({
   accepted: [0, struct({ certificate: optional(certificateCodec) })],
   refused: [1, refusedCodec],
   timed_out: [2, struct({})],
@@ -132,6 +136,7 @@ const SUBMIT_PAYMENTS_WITH_ADVICE = {
   request: struct({ requests: paymentRequestsCodec, followedPercent: count }),
   response: struct({ outcomes: list(paymentOutcomeCodec), admitPercent: count }),
 };
+const GET_PENDING_REASONS = { id: 485, request: list(signedSpendCodec), response: list(optional(refusalCodeCodec)) };
 const paymentFields = { signedSpend: signedSpendCodec, locks: list(provenLockCodec) };
 const REVERSE_PAYMENTS = defineSettlementMethod(
   405,
@@ -183,6 +188,7 @@ export type GatewayOptions = {
 
 /** Returns whether the payment ran out of time or operators at its gateway. */
 function isTimeout(outcome: PaymentOutcome): boolean {
+  if (outcome.kind === "pending") return outcome.reason === undefined;
   return outcome.kind === "refused" ? outcome.code === "quorum_unavailable" : outcome.kind !== "accepted";
 }
 
@@ -264,7 +270,8 @@ export class GatewayClient {
           return finishPayment(outcome, askedGateways.slice(0, askedGateways.indexOf(gateway)));
         }
         const hasTimeLeft = deadline.remainingMillis > 2 * REPLY_MARGIN_MILLIS;
-        const isPendingEarly = outcome.kind === "pending" && hasTimeLeft;
+        // Another gateway would meet a conflict at the same operators.
+        const isPendingEarly = outcome.kind === "pending" && outcome.reason !== "conflict" && hasTimeLeft;
         if (!isTap || isPendingEarly || hasCode(outcome, "unavailable", "no_time_bound")) startAttempt();
         // A gateway that drains the backlog of its pause refuses taps for which its peers have capacity.
         else if (hasCode(outcome, "overloaded") && hasTimeLeft && !this.#throttle.needsAdvice) startHedge();
@@ -401,6 +408,8 @@ export class GatewayClient {
         const outcomes = await this.#sendPayments(gateway, [request], timeoutMillis);
         this.router.recordAnswer(gateway);
         const outcome = getOnlyElement(outcomes);
+        if (outcome.kind === "pending" && request.credential !== undefined)
+          return await this.#fetchPendingReason(gateway, request.payment, deadline);
         if (outcome.kind !== "in_progress") return outcome;
       }
     } catch (error) {
@@ -408,6 +417,15 @@ export class GatewayClient {
       if (error.code !== "TIMEOUT") return { kind: "refused", code: "unavailable" };
     }
     return { kind: "timed_out" };
+  }
+
+  async #fetchPendingReason(gateway: Endpoint, payment: Payment, deadline: Deadline): Promise<Pending> {
+    const timeoutMillis = Math.floor(deadline.remainingMillis) - REPLY_MARGIN_MILLIS;
+    if (timeoutMillis <= 0) return { kind: "pending" };
+    const [reason] = await this.transport
+      .call(gateway, GET_PENDING_REASONS, [payment.signedSpend], timeoutMillis)
+      .catch((error) => (error instanceof CallError ? [] : Promise.reject(error)));
+    return reason === undefined ? { kind: "pending" } : { kind: "pending", reason };
   }
 
   #callUntilFinal<Q>(

@@ -346,7 +346,9 @@ export class Terminal {
       }
     }
     if (outcome.kind === "accepted") await this.#acceptTap(payment, seeds);
-    return outcome.kind === "pending" ? { kind: "timed_out" } : outcome;
+    if (outcome.kind !== "pending") return outcome;
+    // The reversal turns the reason of a pending outcome into a true refusal.
+    return outcome.reason === undefined ? { kind: "timed_out" } : { kind: "refused", code: outcome.reason };
   }
 
   async #acceptTap(payment: Payment, seeds: Seeds): Promise<void> {
@@ -390,6 +392,8 @@ export class Terminal {
         return true;
       } catch (error) {
         if (!(error instanceof CallError)) throw error;
+        // The gateway has found several spends with this ID. A closed transport uses the same code.
+        if (error.code === "FAILED_PRECONDITION" && !this.#isClosed) return true;
         if (error.code === "NOT_FOUND") {
           // The next lookup starts at the gateway that has answered.
           askedGateways.pop();

@@ -24,7 +24,6 @@ import org.signonce.gateway.group.SpendInspector;
 import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxKind;
-import org.signonce.gateway.outbox.OutboxSearch;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentService;
@@ -173,13 +172,7 @@ public final class GatewayNode implements Node {
                 groupState,
                 paymentIds,
                 paymentIdChecker,
-                new RetryResolver(
-                        environment,
-                        ledger,
-                        recentSpends,
-                        inspector,
-                        new OutboxSearch(environment, networkId, otherGroups),
-                        receiver));
+                new RetryResolver(environment, ledger, inspector));
         ReleaseService releases = new ReleaseService(environment, receiver, ledger, admission);
         ReversalService reversalService = new ReversalService(
                 environment,

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,19 +18,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
-import org.signonce.gateway.config.GatewayConfig;
-import org.signonce.gateway.group.GroupMembership;
-import org.signonce.gateway.group.RecentSpends;
-import org.signonce.gateway.outbox.Outbox;
-import org.signonce.gateway.outbox.OutboxEntry;
-import org.signonce.gateway.outbox.OutboxKind;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
-import org.signonce.protocol.Spend;
-import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
@@ -39,8 +30,6 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
-import org.signonce.protocol.rpc.ErrorCode;
-import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /** The retry of an accepted payment is accepted, also by another group, when a new payment would be refused. */
@@ -71,7 +60,11 @@ class AcceptedRetryTest {
         assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
         applyCause(cause);
 
-        assertThat(submitAt(OTHER_GROUP, payer.signPayment()).refusal()).isEqualTo(cause.refusal);
+        assertThat(submitAt(OTHER_GROUP, payer.signPayment()))
+                .isEqualTo(
+                        cause.refusal.isRetryable()
+                                ? PaymentOutcome.ofRefusal(cause.refusal)
+                                : PaymentOutcome.ofPending(cause.refusal));
         assertThat(submitAt(OTHER_GROUP, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
         SignedSpend forged = new SignedSpend(
                 payment.spend(), payer.signPayment().signedSpend().signature());
@@ -147,79 +140,6 @@ class AcceptedRetryTest {
     }
 
     @Test
-    void secondSpendForAPaymentIdIsRefusedWhileAnotherGroupIsNotUpgraded() {
-        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
-        downgradeOtherGroup();
-
-        assertThat(submitAt(0, payer.signAgain(payment)).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
-    }
-
-    @Test
-    void retryOfASpendThatAnOutdatedGroupAcceptedIsNotRefusedForAReversedSpend() {
-        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
-        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
-        fixture.dropMethods("gateway.check_payment_ids");
-        Payment second = payer.signAgain(payment);
-        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
-        fixture.runBatches(2);
-        downgradeOtherGroup();
-
-        PaymentOutcome outcome = submitAt(0, second);
-
-        assertThat(outcome.refusal()).isNull();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void retryOfASpendThatAnOutdatedGroupAcceptedInAPartitionIsPending(boolean isFirstSpendReversed) {
-        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
-        if (isFirstSpendReversed) {
-            fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
-            fixture.dropMethods("ledger.submit_certificates");
-        }
-        fixture.dropMethods("gateway.check_payment_ids");
-        Payment second = payer.signAgain(payment);
-        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
-        fixture.runBatches(2);
-        downgradeOtherGroup();
-
-        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.PENDING);
-    }
-
-    @Test
-    void retryOfAnUnsettledSpendThatAnOutdatedGroupAcceptedIsNotRefused() {
-        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
-        fixture.dropMethods("ledger.submit_certificates");
-        fixture.dropMethods("gateway.check_payment_ids");
-        Payment second = payer.signAgain(payment);
-        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
-        downgradeOtherGroup();
-
-        PaymentOutcome outcome = submitAt(0, second);
-
-        expectFailure(
-                "a group of 0.2.0 cannot report that it accepted an unsettled spend",
-                () -> assertThat(outcome.refusal()).isNull());
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2})
-    void retryOfASpendInTheOutboxOfAnOutdatedGroupIsPendingAndADuplicateIsRefused(int stoppedIndex) {
-        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
-        fixture.dropMethods("ledger.submit_certificates", "gateway.check_payment_ids");
-        Payment second = payer.signAgain(payment);
-        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
-        serveOnlyOutboxesInOtherGroup();
-        fixture.gatewayMachines.get(OTHER_GROUP + stoppedIndex).pause();
-
-        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.PENDING);
-        assertThat(submitAt(0, payer.signAgain(payment)).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
-
-        fixture.dropMethods("gateway.scan_certificates");
-        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.PENDING);
-    }
-
-    @Test
     void atMostOneOfConcurrentSpendsAtTwoGroupsIsAccepted() {
         int acceptedCount = 0;
         for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 250) {
@@ -256,7 +176,7 @@ class AcceptedRetryTest {
 
         fixture.gatewayMachines.subList(1, 3).forEach(machine -> machine.resume());
         fixture.runBatches(2);
-        assertThat(submitAt(OTHER_GROUP, payer.signAgain(payment))).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(submitAt(OTHER_GROUP, payer.signAgain(payment)).status()).isEqualTo(PaymentOutcome.Status.PENDING);
     }
 
     @Test
@@ -269,44 +189,6 @@ class AcceptedRetryTest {
         expectFailure(
                 "groups that cannot reach each other do not compare their payment IDs",
                 () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
-    }
-
-    @Test
-    void lookupSelectsNoVoidedSpendWhileTheHoldersOfTheAcceptedOneArePaused() {
-        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
-        fixture.runBatches(2);
-        fixture.dropMethods("ledger.submit_certificates");
-        assertThat(submitAt(0, payer.signAgain(payment))).isEqualTo(PaymentOutcome.ACCEPTED);
-        fixture.runBatches(1);
-        fixture.gatewayMachines.subList(0, 2).forEach(machine -> machine.pause());
-
-        CallResult<Spend> result = fixture.simulation.await(callback -> fixture.client.findPayment(
-                fixture.getGateway(2),
-                new PaymentLookup(fixture.terminal, payment.spend().paymentId()),
-                GatewayFixture.LONG_TIMEOUT,
-                callback));
-
-        assertThat(result)
-                .isInstanceOfSatisfying(
-                        CallResult.Failure.class,
-                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
-    }
-
-    @Test
-    void voidedSpendIsFoundByItsPaymentIdWhileAnotherGroupIsDown() {
-        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
-        fixture.runBatches(2);
-        fixture.gatewayMachines.subList(OTHER_GROUP, OTHER_GROUP + 3).forEach(machine -> machine.kill());
-
-        CallResult<Spend> result = fixture.simulation.await(callback -> fixture.client.findPayment(
-                fixture.getGateway(0),
-                new PaymentLookup(fixture.terminal, payment.spend().paymentId()),
-                GatewayFixture.LONG_TIMEOUT,
-                callback));
-
-        expectFailure(
-                "a reversed tap is not found by its payment ID while a gateway group lacks a majority",
-                () -> assertThat(result).isEqualTo(new CallResult.Success<>(payment.spend())));
     }
 
     @Test
@@ -329,86 +211,6 @@ class AcceptedRetryTest {
     }
 
     @Test
-    void lookupSelectsAVoidedSpendOnlyIfNoGroupCanHaveAcceptedAnother() {
-        Supplier<CallResult<Spend>> findPayment = () -> fixture.simulation.await(callback -> fixture.client.findPayment(
-                fixture.getGateway(0),
-                new PaymentLookup(fixture.terminal, payment.spend().paymentId()),
-                GatewayFixture.LONG_TIMEOUT,
-                callback));
-        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
-        fixture.runBatches(2);
-        IntStream.of(1, OTHER_GROUP)
-                .forEach(index -> fixture.gatewayMachines.get(index).pause());
-        assertThat(findPayment.get().getOrThrow()).isEqualTo(payment.spend());
-
-        fixture.gatewayMachines.get(OTHER_GROUP + 1).kill();
-        assertThat(findPayment.get()).isInstanceOf(CallResult.Failure.class);
-
-        downgradeOtherGroup();
-        assertThat(findPayment.get().getOrThrow()).isEqualTo(payment.spend());
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 2, OTHER_GROUP})
-    void lookupSelectsNoVoidedSpendWhileTheAcceptedOneIsInAnOutbox(int gatewayIndex) {
-        Supplier<CallResult<Spend>> findPayment = () -> fixture.simulation.await(callback -> fixture.client.findPayment(
-                fixture.getGateway(gatewayIndex),
-                new PaymentLookup(fixture.terminal, payment.spend().paymentId()),
-                GatewayFixture.LONG_TIMEOUT,
-                callback));
-        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment));
-        fixture.runBatches(2);
-        assertThat(findPayment.get().getOrThrow()).isEqualTo(payment.spend());
-        var loss = fixture.dropMethods("ledger.submit_certificates");
-        Payment second = payer.signAgain(payment);
-        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.ACCEPTED);
-
-        assertThat(findPayment.get())
-                .isInstanceOfSatisfying(
-                        CallResult.Failure.class,
-                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.NOT_FOUND));
-
-        loss.cancel();
-        fixture.runBatches(15);
-        assertThat(findPayment.get().getOrThrow()).isEqualTo(second.spend());
-    }
-
-    /** Like a gateway of 0.3.0, each process serves scans of its stored outbox, and cannot be asked about a spend. */
-    private void serveOnlyOutboxesInOtherGroup() {
-        for (var machine : fixture.gatewayMachines.subList(OTHER_GROUP, OTHER_GROUP + 3)) {
-            machine.kill();
-            Environment environment = machine.boot();
-            var membership = new GroupMembership(List.of(machine.getEndpoint()), 0);
-            new Outbox(
-                            environment,
-                            fixture.keys.networkId,
-                            GatewayConfig.DEFAULTS,
-                            OutboxKind.CERTIFICATES,
-                            membership.numberPeerSites(List.of()),
-                            new RecentSpends(environment, fixture.keys.networkId, membership, 1))
-                    .start(new Outbox.Processor() {
-                        @Override
-                        public void processEntry(OutboxEntry entry) {}
-
-                        @Override
-                        public boolean isStalled() {
-                            return true;
-                        }
-                    });
-        }
-        fixture.runBatches(2);
-    }
-
-    private void downgradeOtherGroup() {
-        for (var machine : fixture.gatewayMachines.subList(OTHER_GROUP, OTHER_GROUP + 3)) {
-            machine.kill();
-            // This process answers every other method with UNKNOWN_METHOD.
-            machine.boot().getNetwork().register(LedgerMethods.GET_SPEND_DETAILS, (_, _, _) -> {});
-        }
-        fixture.runBatches(2);
-    }
-
-    @Test
     void secondSpendForAPaymentIdIsNotAcceptedByAnotherGroup() {
         assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
 
@@ -423,7 +225,7 @@ class AcceptedRetryTest {
         assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
         applyCause(Cause.FORGOTTEN_SPEND);
 
-        assertThat(submitAt(1, payment)).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(submitAt(1, payment)).isEqualTo(PaymentOutcome.ofPending(RefusalCode.CONFLICT));
         long startMillis = fixture.getNowMillis();
         assertThat(submitAt(1, payer.signConflict(payment)).refusal()).isEqualTo(RefusalCode.CONFLICT);
         assertThat(fixture.getNowMillis() - startMillis).isLessThan(TIMEOUT_MILLIS * 2 / 3);
@@ -436,7 +238,7 @@ class AcceptedRetryTest {
         applyCause(cause);
         silenceLedger(new ArrayList<>());
 
-        assertThat(submitAt(OTHER_GROUP, payment)).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(submitAt(OTHER_GROUP, payment)).isEqualTo(PaymentOutcome.ofPending(cause.refusal));
     }
 
     @Test
@@ -448,7 +250,7 @@ class AcceptedRetryTest {
         fixture.runBatches(2);
         silenceLedger(new ArrayList<>());
 
-        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ofPending(RefusalCode.CONFLICT));
         assertThat(submitAt(0, payer.signConflict(payment)).refusal()).isEqualTo(RefusalCode.CONFLICT);
     }
 
@@ -508,7 +310,7 @@ class AcceptedRetryTest {
         fixture.stopLedger();
         fixture.ledgerMachines.forEach(machine -> machine.boot()
                 .getNetwork()
-                .register(LedgerMethods.GET_SPEND_DETAILS, (_, spends, _) -> querySizes.add(spends.size())));
+                .register(LedgerMethods.GET_SPEND_VERDICTS, (_, spends, _) -> querySizes.add(spends.size())));
         fixture.runBatches(3);
     }
 

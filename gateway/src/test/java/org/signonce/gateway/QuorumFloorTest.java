@@ -45,7 +45,7 @@ class QuorumFloorTest {
         Payer payer = fixture.createPayer();
         Payment payment = payer.signPayment();
 
-        assertThat(fixture.submitPayment(payment).refusal()).isEqualTo(RefusalCode.INSUFFICIENT_VOTES);
+        assertThat(fixture.submitPayment(payment).reason()).isEqualTo(RefusalCode.INSUFFICIENT_VOTES);
         assertThat(fixture.countRequestedVotes()).isZero();
 
         Payment toOwner = payer.signPayment(new Payee.Account(payer.key.getPublicKey()));
@@ -89,7 +89,7 @@ class QuorumFloorTest {
                         fixture.keys.certify(first, 0), fixture.keys.certify(payer.signConflict(first), 0)));
         fixture.runBatches(1);
 
-        assertThat(submitWithExtraVotes.apply(2).refusal()).isEqualTo(RefusalCode.INSUFFICIENT_VOTES);
+        assertThat(submitWithExtraVotes.apply(2).reason()).isEqualTo(RefusalCode.INSUFFICIENT_VOTES);
         assertThat(submitWithExtraVotes.apply(1)).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 }

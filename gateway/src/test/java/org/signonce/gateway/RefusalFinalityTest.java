@@ -155,7 +155,7 @@ class RefusalFinalityTest {
                         .isRetryable())
                 .isTrue();
 
-        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ofPending(RefusalCode.REVERSED));
     }
 
     @Test
@@ -210,7 +210,8 @@ class RefusalFinalityTest {
         assertThat(fixture.submitPayment(0, transfer)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.runBatches(10);
 
-        assertThat(fixture.submitPayment(gatewayIndex, transfer)).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(fixture.submitPayment(gatewayIndex, transfer))
+                .isEqualTo(PaymentOutcome.ofPending(RefusalCode.LOCK_EXPIRED));
     }
 
     @ParameterizedTest
@@ -226,7 +227,7 @@ class RefusalFinalityTest {
         fixture.gatewayMachines.getFirst().kill();
         loss.cancel();
         fixture.runBatches(10);
-        assertThat(fixture.submitPayment(1, request)).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(fixture.submitPayment(1, request)).isEqualTo(PaymentOutcome.ofPending(RefusalCode.LOCK_EXPIRED));
 
         fixture.startGateway(0);
 
@@ -286,7 +287,7 @@ class RefusalFinalityTest {
     private void assertNoRefusedAttemptIsSettled() {
         fixture.runBatches(10);
         outcomesByPayment.forEach((payment, outcome) -> {
-            if (!outcome.equals(PaymentOutcome.PENDING)) {
+            if (outcome.status() != PaymentOutcome.Status.PENDING) {
                 assertThat(fixture.getSpendStatus(payment).certificate() != null)
                         .as("the ledger holds a spend with outcome %s", outcome)
                         .isEqualTo(outcome.isAccepted());

@@ -53,6 +53,9 @@ final class ScriptedGuarantor {
     final Endpoint endpoint;
     Behavior behavior = Behavior.HONEST;
     RefusalCode refusalCode = RefusalCode.CONFLICT;
+    /** If set, every refusal names this spend. */
+    Hash inventedSpendId;
+
     Duration delay = Duration.ZERO;
     /** Drawn for each request and added to {@code delay}. */
     Supplier<Duration> randomDelay = () -> Duration.ZERO;
@@ -211,7 +214,10 @@ final class ScriptedGuarantor {
             if (!isMark && reversedIds.contains(spends.get(index).id())) {
                 refusals.add(new VoteRefusal(index, RefusalCode.REVERSED, null));
             } else if (behavior == Behavior.FALSE_REFUSALS || !tryRecord(spends.get(index))) {
-                refusals.add(new VoteRefusal(index, refusalCode, findConflictingId(spends.get(index))));
+                refusals.add(new VoteRefusal(
+                        index,
+                        refusalCode,
+                        inventedSpendId != null ? inventedSpendId : findConflictingId(spends.get(index))));
             }
         }
 

@@ -16,7 +16,7 @@ import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** A gateway stops accepting a lock before its fallback time, whatever its wall clock says. */
 class TimeBoundTest {
-    private static final PaymentOutcome EXPIRED = PaymentOutcome.ofRefusal(RefusalCode.LOCK_EXPIRED);
+    private static final PaymentOutcome EXPIRED = PaymentOutcome.ofPending(RefusalCode.LOCK_EXPIRED);
 
     private final GatewayFixture fixture = new GatewayFixture(11);
     private final Payer payer = fixture.createPayer(0, ACCEPT_MARGIN_MILLIS + 30_000);
@@ -69,7 +69,7 @@ class TimeBoundTest {
     /** The payment may be the retry of an accepted one, so its refusal is not final. */
     private void assertExpiredWithoutTheLedger() {
         int voteCount = fixture.countRequestedVotes();
-        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.PENDING);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(EXPIRED);
         assertThat(fixture.countRequestedVotes()).isEqualTo(voteCount);
     }
 
@@ -80,7 +80,7 @@ class TimeBoundTest {
         Payment payment = payer.signPayment();
 
         assertThat(fixture.submitPayment(0, fixture.createRequest(payment).withTimeoutMillis(5_000)))
-                .isEqualTo(PaymentOutcome.PENDING);
+                .isEqualTo(EXPIRED);
         fixture.runBatches(2);
         assertThat(fixture.submitPayment(payment)).isEqualTo(EXPIRED);
 

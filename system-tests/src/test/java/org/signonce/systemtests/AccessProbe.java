@@ -159,11 +159,16 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_SPEND_STATUSES, spends);
         callMethod(LedgerMethods.GET_SPEND_DETAILS, spends);
         callMethod(LedgerMethods.PROVE_REVERSALS, spends);
+        callMethod(LedgerMethods.GET_SPEND_VERDICTS, List.of(payment.signedSpend()));
+        callMethod(GatewayMethods.GET_PENDING_REASONS, List.of(payment.signedSpend()));
         callMethod(LedgerMethods.FIND_CONFLICTS, spends);
         var lookup = new PaymentLookup(credential, payment.spend().paymentId());
         callMethod(GatewayMethods.FIND_PAYMENT, lookup);
         callMethod(GatewayMethods.RECORD_ACCEPTANCE, lookup);
         callMethod(GatewayMethods.FIND_ACCEPTANCE, lookup);
+        callMethod(
+                LedgerMethods.FIND_GATEWAY_SPENDS,
+                new PaymentQuery(payment.spend().payee().key(), List.of(payment.id()), List.of(), true));
         callMethod(
                 LedgerMethods.FIND_PAYMENTS,
                 PaymentQuery.parseId(null, payment.id().toString()));

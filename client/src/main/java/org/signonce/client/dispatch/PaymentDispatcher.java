@@ -73,7 +73,10 @@ public final class PaymentDispatcher {
             isFinished = true;
             isAccepted = outcome.isAccepted();
             // No reversal follows a wallet's spend, and one gateway's refusal does not cover another's attempt.
-            boolean isUndecided = request.credential() == null && gateways.size() > 1 && !outcome.isAccepted();
+            boolean isUndecided = request.credential() == null
+                    && gateways.size() > 1
+                    && !outcome.isAccepted()
+                    && outcome.reason() == null;
             callback.accept(isUndecided ? PaymentOutcome.PENDING : outcome);
         }
     }
@@ -307,9 +310,11 @@ public final class PaymentDispatcher {
                         && !dispatch.isHedged
                         && !throttle.needsAdvice();
                 dispatch.isHedged |= needsHedge;
-                boolean isRetried = (isUnavailable
-                                || ((needsHedge || outcome.status() == PaymentOutcome.Status.PENDING) && hasTimeLeft))
-                        && queueAttempt(dispatch);
+                // Another gateway would meet a conflict at the same operators.
+                boolean mayPassElsewhere =
+                        outcome.status() == PaymentOutcome.Status.PENDING && outcome.reason() != RefusalCode.CONFLICT;
+                boolean isRetried =
+                        (isUnavailable || ((needsHedge || mayPassElsewhere) && hasTimeLeft)) && queueAttempt(dispatch);
                 if (!isRetried && dispatch.unansweredCount == 0) {
                     dispatch.finish(outcome);
                 }

@@ -40,7 +40,9 @@ record PaymentFinder(Environment environment, GatewayRouter router, GatewayClien
             return;
         }
         client.findPayment(router.selectGateway(0, attemptIndex), remaining.getFirst(), ATTEMPT_TIMEOUT, result -> {
-            if (!(result instanceof CallResult.Failure<Spend> failure)) {
+            // FAILED_PRECONDITION reports several spends with that ID.
+            if (!(result instanceof CallResult.Failure<Spend> failure)
+                    || failure.code() == ErrorCode.FAILED_PRECONDITION) {
                 callback.accept(true);
             } else if (failure.code() == ErrorCode.NOT_FOUND) {
                 attemptNext(remaining.subList(1, remaining.size()), backoff, attemptIndex, callback);

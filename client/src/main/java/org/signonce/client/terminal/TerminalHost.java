@@ -312,8 +312,9 @@ public final class TerminalHost {
 
         if (outcome.isAccepted()) {
             acceptTap(tap, attempt);
-        } else if (outcome.refusal() != null) {
-            failTap(tap, attempt, new TapResult(TapResult.Status.REFUSED, outcome.refusal(), true));
+        } else if (outcome.code() != null) {
+            // The reversal turns the reason of a pending outcome into a true refusal.
+            failTap(tap, attempt, new TapResult(TapResult.Status.REFUSED, outcome.code(), true));
         } else {
             failTap(tap, attempt, TapResult.TIMED_OUT);
         }

@@ -122,8 +122,9 @@ final class GatewayActivity {
                 } else if (name.contains("code=\"conflict\"")) {
                     conflicts += rate;
                 } else if (rate > 0) {
+                    String label = name.contains("code=\"\"") ? "status" : "code";
                     FAILURE_CODES.stream()
-                            .filter(code -> name.contains('"' + code + '"'))
+                            .filter(code -> name.contains(label + "=\"" + code + '"'))
                             .findFirst()
                             .ifPresent(code -> failures.merge(code, rate, Double::sum));
                 }

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import org.signonce.gateway.payment.PaymentIdDecider;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.rpc.Access;
@@ -23,11 +23,8 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
-/**
- * Asks the acquirer's gateways about a spend before it is refused for good. An acceptance involves only two gateways of one group, so
- * no single gateway can rule it out. Each callback runs once, after the call that passes it.
- */
-public final class SpendInspector {
+/** Asks the acquirer's gateways which spend a contested payment ID belongs to. */
+public final class SpendInspector implements PaymentIdDecider {
     private static final Method<PaymentIdClaims, SpendInspection> INSPECT = new Method<>(
             443,
             "gateway.inspect_spends",
@@ -41,17 +38,6 @@ public final class SpendInspector {
 
     private static final int MAX_OPEN_QUERIES = FingerprintMessage.MAX_PAGE_ENTRIES;
 
-    /** The result of a query. */
-    public enum Verdict {
-        /** The spend has never been accepted, or is settled. For a payment ID: it belongs to another spend for good. */
-        EXCLUDED,
-        /** The spend has been stored. For a payment ID: it belongs to this spend for good, or the ledger decides. */
-        CHARGED,
-        /** The payment ID belongs to another spend, but a group that cannot be asked may have accepted this one. */
-        EXCLUDED_UNLESS_SETTLED,
-        UNKNOWN
-    }
-
     private final Environment environment;
     private final RecentSpends recentSpends;
     private final BooleanSupplier hasBacklog;
@@ -59,12 +45,11 @@ public final class SpendInspector {
     private final List<Endpoint> members;
     private final List<List<Endpoint>> groups;
     private final QueryQueue paymentIdQueries;
-    private final QueryQueue certificateQueries;
 
-    /** Returns the verdict on one claim, which is {@code UNKNOWN} while the answers do not suffice. */
+    /** Returns the verdict on one claim, which is {@code UNDECIDED} while the answers do not suffice. */
     @FunctionalInterface
     private interface Rule {
-        Verdict decideClaim(
+        Decision decideClaim(
                 PaymentIdClaims claims,
                 int index,
                 Map<Endpoint, SpendInspection> answers,
@@ -88,9 +73,7 @@ public final class SpendInspector {
                 .filter(group -> group.getFirst().organization().equals(self.organization()))
                 .toList();
         List<Endpoint> gateways = groups.stream().flatMap(List::stream).toList();
-        this.paymentIdQueries = new QueryQueue(gateways, this::decidePaymentId);
-        this.certificateQueries =
-                new QueryQueue(gateways, (claims, index, answers, _) -> decideCertificate(claims, index, answers));
+        this.paymentIdQueries = new QueryQueue(gateways, this::decideInAllGroups);
     }
 
     public void start() {
@@ -100,47 +83,23 @@ public final class SpendInspector {
                         INSPECT, (_, claims, responder) -> inspectLocally(claims, result -> result.sendTo(responder)));
     }
 
-    /** Finds the spend to which a majority of the group has assigned the payment ID of {@code spend}, and adopts that assignment. A spend that another group has assigned is not excluded. */
-    public void inspectPaymentId(Spend spend, Consumer<Verdict> callback) {
-        paymentIdQueries.addQuery(spend, callback);
+    @Override
+    public void decidePaymentId(Spend spend, long deadlineMillis, Consumer<Decision> callback) {
+        paymentIdQueries.addQuery(
+                spend,
+                decision -> callback.accept(
+                        decision == Decision.UNDECIDED && !recentSpends.isPaymentIdTaken(spend)
+                                ? Decision.THIS_SPEND
+                                : decision));
     }
 
-    /** Finds out whether the outbox of any group may hold a certificate of {@code spend}. */
-    public void inspectOutboxes(Spend spend, Consumer<Verdict> callback) {
-        certificateQueries.addQuery(spend, callback);
-    }
-
-    /**
-     * Finds out whether any group has charged the payment ID of {@code knownSpends} to a further spend. The verdict is {@code EXCLUDED} only if
-     * a majority of each group knows of none. The caller bounds the number of queries.
-     */
-    public void inspectFurtherSpends(List<Spend> knownSpends, Consumer<Verdict> callback) {
-        PaymentIdClaims known = recentSpends.createClaims(knownSpends);
-        Set<Long> ignoredValues = new HashSet<>(Set.of(FingerprintTable.ABSENT));
-        IntStream.range(0, known.getCount()).forEach(index -> ignoredValues.add(known.getValue(index)));
-        Rule rule = (_, index, answers, outdatedGateways) -> {
-            Verdict verdict = Verdict.EXCLUDED;
-            for (List<Endpoint> group : groups) {
-                List<Long> values = listAssignments(group, index, answers);
-                long clearCount =
-                        values.stream().filter(ignoredValues::contains).count();
-                long furtherCount =
-                        values.size() - clearCount - Collections.frequency(values, FingerprintTable.CONTESTED);
-                if (2 * furtherCount > group.size()) {
-                    return Verdict.CHARGED;
-                }
-                // The check is off for members that are not upgraded, unless another member knows a further spend.
-                if (furtherCount == 0) {
-                    clearCount +=
-                            group.stream().filter(outdatedGateways::contains).count();
-                }
-                if (2 * clearCount < group.size()) {
-                    verdict = Verdict.UNKNOWN;
-                }
-            }
-            return verdict;
-        };
-        new QueryQueue(paymentIdQueries.gateways, rule).addQuery(knownSpends.getFirst(), callback);
+    @Override
+    public void inspectPaymentId(Spend spend, long deadlineMillis, Consumer<Decision> callback) {
+        if (recentSpends.isPaymentIdTaken(spend)) {
+            paymentIdQueries.addQuery(spend, callback);
+        } else {
+            callback.accept(Decision.UNASSIGNED);
+        }
     }
 
     /** Returns the value that each member of {@code group} that has answered holds for the claim {@code index}. */
@@ -152,9 +111,9 @@ public final class SpendInspector {
                 .toList();
     }
 
-    private Verdict decidePaymentId(
+    private Decision decideInAllGroups(
             PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers, Set<Endpoint> outdatedGateways) {
-        Verdict verdict = decideInOwnGroup(claims, index, answers);
+        Decision verdict = decideInOwnGroup(claims, index, answers);
         for (List<Endpoint> group : groups) {
             if (!group.equals(members)) {
                 List<Long> values = listAssignments(group, index, answers);
@@ -165,55 +124,28 @@ public final class SpendInspector {
                 opposingCount +=
                         (int) group.stream().filter(outdatedGateways::contains).count();
                 if (2 * matchCount > group.size()) {
-                    return Verdict.CHARGED;
+                    return Decision.THIS_SPEND;
                 }
-                if (verdict == Verdict.EXCLUDED && 2 * opposingCount < group.size()) {
-                    verdict = Verdict.UNKNOWN;
+                if (verdict == Decision.OTHER_SPEND && 2 * opposingCount < group.size()) {
+                    verdict = Decision.UNDECIDED;
                 }
             }
         }
-        if (verdict != Verdict.EXCLUDED || members.containsAll(outdatedGateways)) {
-            return verdict;
-        }
-        long assignedValue = recentSpends.getAssignment(claims.getKey(index), claims.getValue(index));
-        return recentSpends.isAssignmentReversed(assignedValue) ? Verdict.CHARGED : Verdict.EXCLUDED_UNLESS_SETTLED;
+        return members.containsAll(outdatedGateways) ? verdict : Decision.UNDECIDED;
     }
 
-    private Verdict decideInOwnGroup(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {
+    private Decision decideInOwnGroup(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {
         List<Long> values = listAssignments(members, index, answers).stream()
                 .filter(value -> value != FingerprintTable.ABSENT && value != FingerprintTable.CONTESTED)
                 .toList();
         for (long value : values) {
             if (2 * Collections.frequency(values, value) > members.size()) {
                 recentSpends.replaceAssignment(claims.getKey(index), value);
-                return value == claims.getValue(index) ? Verdict.CHARGED : Verdict.EXCLUDED;
+                return value == claims.getValue(index) ? Decision.THIS_SPEND : Decision.OTHER_SPEND;
             }
         }
         int opposingCount = values.size() - Collections.frequency(values, claims.getValue(index));
-        return 2 * opposingCount >= members.size() ? Verdict.EXCLUDED : Verdict.UNKNOWN;
-    }
-
-    /**
-     * A crash can leave a pending certificate on one member only, so all must answer. That member still knows the payment ID of a merchant's
-     * spend, but has forgotten a transfer. Older, accepted certificates are in the backlog of two members.
-     */
-    private Verdict decideCertificate(PaymentIdClaims claims, int index, Map<Endpoint, SpendInspection> answers) {
-        if (answers.values().stream()
-                .anyMatch(answer -> answer.assignments().getValue(index) == claims.getValue(index))) {
-            return Verdict.CHARGED;
-        }
-        boolean isTransfer = claims.getKey(index) == claims.getValue(index);
-        for (List<Endpoint> group : groups) {
-            long clearCount = group.stream()
-                    .map(answers::get)
-                    .filter(answer -> answer != null && !answer.hasBacklog())
-                    .count();
-            if (!answers.keySet().containsAll(group)
-                    || clearCount < (isTransfer ? group.size() : Math.max(1, group.size() - 1))) {
-                return Verdict.UNKNOWN;
-            }
-        }
-        return Verdict.EXCLUDED;
+        return 2 * opposingCount >= members.size() ? Decision.OTHER_SPEND : Decision.UNDECIDED;
     }
 
     private void inspectLocally(PaymentIdClaims claims, Consumer<CallResult<SpendInspection>> callback) {
@@ -234,7 +166,7 @@ public final class SpendInspector {
         private final List<Endpoint> gateways;
         private final Rule rule;
         private final List<Spend> spends = new ArrayList<>();
-        private final Map<Integer, Consumer<Verdict>> callbacksByIndex = new TreeMap<>();
+        private final Map<Integer, Consumer<Decision>> callbacksByIndex = new TreeMap<>();
         private int openCount;
 
         QueryQueue(List<Endpoint> gateways, Rule rule) {
@@ -242,9 +174,9 @@ public final class SpendInspector {
             this.rule = rule;
         }
 
-        void addQuery(Spend spend, Consumer<Verdict> callback) {
+        void addQuery(Spend spend, Consumer<Decision> callback) {
             if (openCount == MAX_OPEN_QUERIES) {
-                environment.execute(() -> callback.accept(Verdict.UNKNOWN));
+                environment.execute(() -> callback.accept(Decision.UNDECIDED));
                 return;
             }
             if (spends.isEmpty()) {
@@ -275,12 +207,12 @@ public final class SpendInspector {
     private static final class Round {
         private final Rule rule;
         private final PaymentIdClaims claims;
-        private final Map<Integer, Consumer<Verdict>> callbacksByIndex;
+        private final Map<Integer, Consumer<Decision>> callbacksByIndex;
         private final Map<Endpoint, SpendInspection> answers = new LinkedHashMap<>();
         private final Set<Endpoint> outdatedGateways = new HashSet<>();
         private int callCount;
 
-        Round(Rule rule, PaymentIdClaims claims, Map<Integer, Consumer<Verdict>> callbacksByIndex, int callCount) {
+        Round(Rule rule, PaymentIdClaims claims, Map<Integer, Consumer<Decision>> callbacksByIndex, int callCount) {
             this.rule = rule;
             this.claims = claims;
             this.callbacksByIndex = callbacksByIndex;
@@ -296,8 +228,8 @@ public final class SpendInspector {
                 outdatedGateways.add(gateway);
             }
             for (int index : List.copyOf(callbacksByIndex.keySet())) {
-                Verdict verdict = rule.decideClaim(claims, index, answers, outdatedGateways);
-                if (verdict != Verdict.UNKNOWN || callCount == 0) {
+                Decision verdict = rule.decideClaim(claims, index, answers, outdatedGateways);
+                if (verdict != Decision.UNDECIDED || callCount == 0) {
                     Objects.requireNonNull(callbacksByIndex.remove(index)).accept(verdict);
                 }
             }

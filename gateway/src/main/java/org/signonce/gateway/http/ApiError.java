@@ -12,6 +12,7 @@ import org.signonce.runtime.rpc.CallResult;
  *
  * @param param the offending field, query parameter or header, if there is one
  * @param retryable whether the same request may succeed later
+ * @param reason for {@code pending}, the refusal that ended the attempt, if there was one
  */
 record ApiError(
         int status,
@@ -19,7 +20,8 @@ record ApiError(
         String message,
         @Nullable String param,
         boolean retryable,
-        @Nullable String allowedMethods) {
+        @Nullable String allowedMethods,
+        @Nullable RefusalCode reason) {
     static final ApiError UNAUTHENTICATED = new ApiError(
             401,
             "unauthenticated",
@@ -44,13 +46,17 @@ record ApiError(
 
     static final ApiError TIMED_OUT = new ApiError(
             504, "timed_out", "no quorum arrived within timeout_millis; retry or reverse the payment", null, true);
-    static final ApiError PENDING = new ApiError(
-            504, "pending", "the payment is not accepted but may still settle; retry or reverse it", null, true);
     static final ApiError OVERLOADED = ofRefusal(RefusalCode.OVERLOADED);
     static final ApiError INTERNAL = new ApiError(500, "internal_error", "the gateway failed; see its log", null, true);
 
     ApiError(int status, String code, String message, @Nullable String param, boolean retryable) {
-        this(status, code, message, param, retryable, null);
+        this(status, code, message, param, retryable, null, null);
+    }
+
+    static ApiError ofPending(@Nullable RefusalCode reason) {
+        String message = "the payment is not accepted but may still settle; retry or reverse it"
+                + (reason == null ? "" : ". This attempt failed because " + reason.getDescription());
+        return new ApiError(504, "pending", message, null, true, null, reason);
     }
 
     static ApiError ofInvalidParameter(String param, String requirement) {
@@ -80,7 +86,7 @@ record ApiError(
 
     static ApiError ofWrongMethod(String allowedMethods) {
         return new ApiError(
-                405, "method_not_allowed", "this path allows " + allowedMethods, null, false, allowedMethods);
+                405, "method_not_allowed", "this path allows " + allowedMethods, null, false, allowedMethods, null);
     }
 
     static ApiError ofRefusal(RefusalCode refusal) {
@@ -102,17 +108,20 @@ record ApiError(
     }
 
     ApiError appendMessage(String sentence) {
-        return new ApiError(status, code, message + ". " + sentence, param, retryable, allowedMethods);
+        return new ApiError(status, code, message + ". " + sentence, param, retryable, allowedMethods, reason);
     }
 
     /** Returns the JSON form, in which {@code param} is present even if it is null. */
     JsonNode toJson() {
         var body = Json.getMapper().createObjectNode();
-        body.putObject("error")
+        var error = body.putObject("error")
                 .put("code", code)
                 .put("message", message)
                 .put("param", param)
                 .put("retryable", retryable);
+        if (reason != null) {
+            error.put("reason", reason.getExternalName());
+        }
         return body;
     }
 }

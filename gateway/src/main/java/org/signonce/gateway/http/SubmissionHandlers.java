@@ -202,7 +202,7 @@ final class SubmissionHandlers {
             case ACCEPTED -> new SubmissionResult.Accepted(PaymentView.ofAccepted(spend, null));
             case REFUSED -> new SubmissionResult.Failed(ApiError.ofRefusal(Objects.requireNonNull(outcome.refusal())));
             case TIMED_OUT -> new SubmissionResult.Failed(ApiError.TIMED_OUT);
-            case PENDING, IN_PROGRESS -> new SubmissionResult.Failed(ApiError.PENDING);
+            case PENDING, IN_PROGRESS -> new SubmissionResult.Failed(ApiError.ofPending(outcome.reason()));
         };
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CertificateRequest;
+import org.signonce.client.receiver.CollectionResult;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -77,7 +78,8 @@ final class PaymentAttempt implements CertificateRequest {
     final AdmissionControl.Permit permit;
     final long deadlineMillis;
 
-    RetryResolver.Basis refusalBasis = RetryResolver.Basis.GATEWAY;
+    /** The operators' refusal, if that has ended the vote. */
+    CollectionResult.@Nullable Refused<PaymentAttempt> voteRefusal;
 
     /** Set by the {@link PaymentQueue} while the attempt counts against its window. */
     boolean occupiesWindow;

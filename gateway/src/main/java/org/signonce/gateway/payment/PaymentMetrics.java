@@ -12,7 +12,7 @@ import org.signonce.runtime.metrics.Metrics;
 /** Counts payment outcomes and records latencies. */
 final class PaymentMetrics {
     private final Metrics metrics;
-    private final Map<Enum<?>, Counter> countersByOutcome = new HashMap<>();
+    private final Map<PaymentOutcome, Counter> countersByOutcome = new HashMap<>();
     private final Histogram quorumLatency;
     private final Histogram acceptLatency;
     private final Histogram batchSize;
@@ -27,17 +27,17 @@ final class PaymentMetrics {
     }
 
     void countOutcome(PaymentOutcome outcome) {
-        RefusalCode refusal = outcome.refusal();
+        RefusalCode code = outcome.code();
         countersByOutcome
                 .computeIfAbsent(
-                        refusal == null ? outcome.status() : refusal,
+                        outcome.isAccepted() ? PaymentOutcome.ACCEPTED : outcome,
                         _ -> metrics.getCounter(
                                 "signonce_gateway_payments_total",
-                                "Payment outcomes, by status and refusal code.",
+                                "Payment outcomes, by status and by refusal code or reason.",
                                 "status",
                                 outcome.status().name().toLowerCase(Locale.ROOT),
                                 "code",
-                                refusal == null ? "" : refusal.getExternalName()))
+                                code == null ? "" : code.getExternalName()))
                 .increment();
     }
 

@@ -130,8 +130,11 @@ public final class PaymentService {
                                 code -> deliver.accept(PaymentOutcome.ofRefusal(code)));
             } else if (authorization instanceof Validation.Valid
                     && !earlyReversals.containsSpend(spend)
+                    && !recentSpends.hasReversalReceipt(spend)
                     && retries.needsResolution(request, refusal)) {
-                retries.resolveRefusal(request, refusal, RetryResolver.Basis.GATEWAY, deadlineMillis, deliver);
+                boolean isProven = refusal == RefusalCode.INSUFFICIENT_VOTES
+                        && receiver.exceedsCommitteeSize(spend, request.extraVotes());
+                retries.resolveRefusal(request, refusal, isProven, deadlineMillis, deliver);
             } else {
                 deliver.accept(PaymentOutcome.ofRefusal(refusal));
             }
@@ -301,7 +304,7 @@ public final class PaymentService {
             boolean isLate = attempt.getOutcome() != null || nowMillis >= attempt.deadlineMillis;
             switch (result) {
                 case CollectionResult.Refused<PaymentAttempt> refused -> {
-                    attempt.refusalBasis = RetryResolver.Basis.of(refused);
+                    attempt.voteRefusal = refused;
                     finishAttempt(
                             attempt,
                             isLate ? attempt.getTimeoutOutcome() : PaymentOutcome.ofRefusal(refused.code()),
@@ -382,9 +385,13 @@ public final class PaymentService {
         RefusalCode refusal = outcome.refusal();
         if (hasExpired) {
             attempt.transitionToFinished(outcome);
-        } else if (refusal != null && retries.needsResolution(attempt.request, refusal)) {
+        } else if (refusal != null
+                && !(refusal == RefusalCode.REVERSED
+                        && recentSpends.hasReversalReceipt(attempt.getPayment().spend()))
+                && retries.needsResolution(attempt.request, refusal)) {
             attempt.transitionToResolving(nowMillis);
-            retries.resolveRefusal(attempt.request, refusal, attempt.refusalBasis, attempt.deadlineMillis, resolved -> {
+            boolean isProven = attempt.voteRefusal != null && attempt.voteRefusal.isProven();
+            retries.resolveRefusal(attempt.request, refusal, isProven, attempt.deadlineMillis, resolved -> {
                 attempt.transitionToFinished(resolved);
                 deliverOutcome(attempt, environment.getMonotonicMillis());
             });
@@ -404,7 +411,8 @@ public final class PaymentService {
         PaymentOutcome outcome = Objects.requireNonNull(attempt.getOutcome());
         metrics.countOutcome(outcome);
         admission.recordOutcome(attempt.permit, outcome, nowMillis);
-        if (outcome.refusal() == RefusalCode.CONFLICT) {
+        if (outcome.code() == RefusalCode.CONFLICT
+                && (attempt.voteRefusal == null || !attempt.voteRefusal.isReleased())) {
             conflicts.addSpend(attempt.request.payment().spend());
         }
         if (outcome.isAccepted()) {

@@ -32,6 +32,7 @@ public final class GatewayRpcServer {
     private final SettlementService settlements;
     private final ReleaseService releases;
     private final LedgerTimeBound timeBound;
+    private final PendingReasons pendingReasons = new PendingReasons();
 
     public GatewayRpcServer(
             Environment environment,
@@ -64,6 +65,9 @@ public final class GatewayRpcServer {
                         advised.followedPercent(),
                         responder,
                         outcomes -> responder.respond(new AdvisedOutcomes(outcomes, payments.getAdmitPercent()))));
+        network.register(
+                GatewayMethods.GET_PENDING_REASONS,
+                (_, spends, responder) -> responder.respond(pendingReasons.listReasons(spends)));
         network.register(
                 GatewayMethods.REVERSE_PAYMENTS,
                 (_, requests, responder) -> settlements.reverseTaps(requests, responder::respond));
@@ -119,7 +123,11 @@ public final class GatewayRpcServer {
         PaymentBatchReply reply = new PaymentBatchReply(environment, replyLinger, requests.size(), onReply);
         for (int index = 0; index < requests.size(); index++) {
             int outcomeIndex = index;
-            payments.submitPayment(origin, requests.get(index), outcome -> reply.setOutcome(outcomeIndex, outcome));
+            PaymentRequest request = requests.get(index);
+            payments.submitPayment(origin, request, outcome -> {
+                pendingReasons.recordOutcome(request.payment().signedSpend(), outcome);
+                return reply.setOutcome(outcomeIndex, outcome);
+            });
         }
     }
 

@@ -12,9 +12,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.PaymentHistory;
-import org.signonce.gateway.group.SpendInspector;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.FairShareLimiter;
+import org.signonce.gateway.payment.PaymentIdDecider;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Validation;
@@ -35,7 +35,6 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.RoundRobinQueue;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
@@ -47,22 +46,15 @@ public final class SettlementService {
     /** Refunds and status queries that await the ledger. */
     private static final int MAX_OPEN_REQUESTS = 1024;
 
-    /** The ledger reads its log for each lookup and serves them in order, so the others wait here, where merchants take turns. */
-    private static final int MAX_RUNNING_LOOKUPS = 24;
-
     private final Environment environment;
     private final NetworkId networkId;
     private final Authorizer authorizer;
     private final Supplier<SigningKey> reversalKey;
     private final LedgerClient ledger;
     private final ReversalService reversals;
-    private final SpendInspector inspector;
     private final AcceptanceNotes acceptances;
     private final FairShareLimiter<PublicKey> openRequests = new FairShareLimiter<>();
-    private final RoundRobinQueue<PublicKey, Lookup> waitingLookups = new RoundRobinQueue<>();
-    private int runningLookupCount;
-
-    private record Lookup(PaymentQuery query, Consumer<CallResult<List<PaymentHistory>>> callback) {}
+    private final TapFinder taps;
 
     /** {@code ledger} must make one attempt per call, because clients repeat their requests. */
     public SettlementService(
@@ -72,14 +64,14 @@ public final class SettlementService {
             Supplier<SigningKey> reversalKey,
             LedgerClient ledger,
             ReversalService reversals,
-            SpendInspector inspector) {
+            PaymentIdDecider paymentIds) {
         this.environment = environment;
         this.networkId = networkId;
         this.authorizer = authorizer;
         this.reversalKey = reversalKey;
         this.ledger = ledger;
         this.reversals = reversals;
-        this.inspector = inspector;
+        this.taps = new TapFinder(environment, ledger.getMerchantQueries(), paymentIds);
         this.acceptances = new AcceptanceNotes(environment, networkId, authorizer, reversalKey, ledger);
     }
 
@@ -124,8 +116,7 @@ public final class SettlementService {
     }
 
     /**
-     * Returns the payment that {@code query} selects among those that {@code credential} may see. Of several spends with one
-     * payment ID, it is the one that is not reversed. See {@link GatewayMethods#FIND_PAYMENT} for the failures.
+     * Returns the payment that {@code query} selects among those that {@code credential} may see. See {@link GatewayMethods#FIND_PAYMENT} for the failures.
      */
     public void findPayment(
             GatewayCredential credential, PaymentQuery query, Consumer<CallResult<PaymentHistory>> callback) {
@@ -137,82 +128,11 @@ public final class SettlementService {
         } else if (!openRequests.tryAcquire(credential.merchant(), MAX_OPEN_REQUESTS)) {
             callback.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, RefusalCode.OVERLOADED.getDescription()));
         } else {
-            Consumer<CallResult<PaymentHistory>> onSelected = result -> {
+            taps.findPayment(credential.merchant(), query, spend -> isVisible(credential, spend), result -> {
                 openRequests.release(credential.merchant());
                 callback.accept(result);
-            };
-            waitingLookups.addItem(
-                    credential.merchant(),
-                    new Lookup(
-                            query,
-                            CallResult.forwardFailure(
-                                    onSelected, found -> finishLookup(credential, query, found, onSelected))));
-            startLookups();
-        }
-    }
-
-    private void startLookups() {
-        while (runningLookupCount < MAX_RUNNING_LOOKUPS && waitingLookups.getSize() > 0) {
-            Lookup lookup = waitingLookups.removeNext();
-            runningLookupCount++;
-            ledger.getMerchantQueries().findPayments(lookup.query, result -> {
-                runningLookupCount--;
-                lookup.callback.accept(result);
-                // Otherwise the queue would wait through one timeout per window while a partition is silent.
-                if (result instanceof CallResult.Failure<List<PaymentHistory>> failure
-                        && failure.code() == ErrorCode.TIMEOUT) {
-                    for (int count = waitingLookups.getSize(); count > 0; count--) {
-                        waitingLookups.removeNext().callback.accept(result);
-                    }
-                }
-                startLookups();
             });
         }
-    }
-
-    /** A reversed spend must not stand for its payment ID while the certificate of an accepted one is in an outbox. */
-    private void finishLookup(
-            GatewayCredential credential,
-            PaymentQuery query,
-            List<PaymentHistory> found,
-            Consumer<CallResult<PaymentHistory>> callback) {
-        CallResult<PaymentHistory> selected = selectPayment(credential, found);
-        if (!query.paymentIds().isEmpty()
-                && selected instanceof CallResult.Success<PaymentHistory>(PaymentHistory payment)
-                && payment.isReversed()) {
-            inspector.inspectFurtherSpends(
-                    found.stream().map(PaymentHistory::getSpend).toList(),
-                    verdict -> callback.accept(
-                            switch (verdict) {
-                                case EXCLUDED -> selected;
-                                case CHARGED -> selectPayment(credential, List.of());
-                                case EXCLUDED_UNLESS_SETTLED, UNKNOWN ->
-                                    new CallResult.Failure<>(
-                                            ErrorCode.UNAVAILABLE,
-                                            "too few gateways have answered to rule out another spend with this payment_id; repeat the request, or name the payment by its spend_id");
-                            }));
-        } else {
-            callback.accept(selected);
-        }
-    }
-
-    private CallResult<PaymentHistory> selectPayment(GatewayCredential credential, List<PaymentHistory> found) {
-        List<PaymentHistory> visible = found.stream()
-                .filter(payment -> isVisible(credential, payment.getSpend()))
-                .toList();
-        if (visible.isEmpty()) {
-            return new CallResult.Failure<>(
-                    ErrorCode.NOT_FOUND, "the ledger holds no such payment for this credential");
-        }
-        if (visible.size() > 1 && !visible.get(1).isReversed()) {
-            return new CallResult.Failure<>(
-                    ErrorCode.FAILED_PRECONDITION,
-                    "several payments have this payment_id; name one by its spend_id, such as %s or %s"
-                            .formatted(
-                                    visible.get(0).getSpend().id(),
-                                    visible.get(1).getSpend().id()));
-        }
-        return new CallResult.Success<>(visible.getFirst());
     }
 
     /** Signs {@code note} off the event loop, and passes the ledger's decision to {@code callback}. */

@@ -28,6 +28,7 @@ import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.api.ledger.TransferPage;
 import org.signonce.protocol.api.ledger.TransferQuery;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -89,8 +90,18 @@ final class PaymentQueries {
     void findMorePayments(ContinuedPaymentQuery query, Consumer<CallResult<List<PaymentEvent>>> reply) {
         runQuery(
                 lookupLoader,
-                (sources, end) -> new StoredPage(findEvents(sources, query, end), end, false),
+                (sources, end) -> new StoredPage(findEvents(sources, query, _ -> true, end), end, false),
                 result -> reply.accept(result.map(PaymentFeedPage::events)));
+    }
+
+    void findGatewaySpends(PaymentQuery query, Consumer<CallResult<List<Hash>>> reply) {
+        var continued = new ContinuedPaymentQuery(query, PaymentEvent.Position.createStartOfBatch(0));
+        runQuery(
+                lookupLoader,
+                (sources, end) -> new StoredPage(
+                        findEvents(sources, continued, StoredPaymentEvent::isFromGateway, end), end, false),
+                result -> reply.accept(result.map(page ->
+                        page.events().stream().map(event -> event.spend().id()).toList())));
     }
 
     void readFeed(PaymentFeedQuery query, Consumer<CallResult<PaymentFeedPage>> reply) {
@@ -166,7 +177,10 @@ final class PaymentQueries {
     }
 
     private List<StoredPaymentEvent> findEvents(
-            Supplier<HistorySource> sources, ContinuedPaymentQuery continued, PaymentEvent.Position end)
+            Supplier<HistorySource> sources,
+            ContinuedPaymentQuery continued,
+            Predicate<StoredPaymentEvent> filter,
+            PaymentEvent.Position end)
             throws IOException {
         PaymentQuery query = continued.query();
         return index.findBlocks(query, end).stream()
@@ -176,6 +190,7 @@ final class PaymentQueries {
                                 .stream())
                 .filter(stored -> query.matchesSpend(stored.event().spend()))
                 .filter(stored -> continued.after().isBefore(stored.event().position()))
+                .filter(filter)
                 .limit(PaymentQuery.MAX_EVENTS)
                 .toList();
     }

@@ -14,7 +14,10 @@ import org.signonce.ledger.state.BatchArchive;
 import org.signonce.ledger.state.PartitionView;
 import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
@@ -29,6 +32,7 @@ import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedStatuses;
+import org.signonce.protocol.api.ledger.SpendVerdict;
 import org.signonce.protocol.api.ledger.TimeReply;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
@@ -140,6 +144,7 @@ public final class QueryService {
         serve(LedgerMethods.GET_OWNER_LOCKS, this::getOwnerLocks);
         serve(LedgerMethods.GET_SPEND_STATUSES, spends -> querySpends(spends, PartitionView::getSpendStatus));
         serve(LedgerMethods.GET_SPEND_DETAILS, spends -> querySpends(spends, PartitionView::getSpendDetails));
+        serveAsync(LedgerMethods.GET_SPEND_VERDICTS, this::getSpendVerdicts);
         serve(
                 LedgerMethods.PROVE_REVERSALS,
                 spends -> querySpends(spends, PartitionView::getSpendStatus)
@@ -160,6 +165,7 @@ public final class QueryService {
         serveAsync(LedgerMethods.GET_MOVEMENTS, this::getMovements);
         serveAsync(LedgerMethods.FIND_PAYMENTS, payments::findPayments);
         serveAsync(LedgerMethods.FIND_MORE_PAYMENTS, payments::findMorePayments);
+        serveAsync(LedgerMethods.FIND_GATEWAY_SPENDS, payments::findGatewaySpends);
         serveAsync(LedgerMethods.READ_PAYMENT_FEED, payments::readFeed);
         serveAsync(LedgerMethods.READ_TRANSFERS, payments::readTransfers);
         serveAsync(
@@ -279,6 +285,29 @@ public final class QueryService {
         return answerIfLocal(
                 spends.stream().mapToInt(getRouting()::getSpendPartition),
                 () -> DataNotLoaded.mapEach(spends, spend -> query.apply(partition.getView(), spend)));
+    }
+
+    private void getSpendVerdicts(List<SignedSpend> spends, Consumer<CallResult<List<SpendVerdict>>> reply) {
+        environment.offload(
+                () -> {
+                    @Nullable RefusalCode[] refusals = new RefusalCode[spends.size()];
+                    SpendValidator.checkOwnerSignatures(spends, refusals);
+                    return refusals;
+                },
+                refusals -> loader.query(
+                        () -> answerIfLocal(
+                                spends.stream().map(SignedSpend::spend).mapToInt(getRouting()::getSpendPartition),
+                                () -> DataNotLoaded.mapEach(
+                                        IntStream.range(0, spends.size())
+                                                .boxed()
+                                                .toList(),
+                                        index -> refusals[index] == null
+                                                ? partition
+                                                        .getView()
+                                                        .getSpendVerdict(spends.get(index)
+                                                                .spend())
+                                                : SpendVerdict.INVALID_SIGNATURE)),
+                        reply));
     }
 
     private <R> CallResult<List<R>> queryLocks(

@@ -26,6 +26,7 @@ import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.api.ledger.SpendVerdict;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** Read access to a partition's state. It includes commands that are not yet committed, so answers must wait for them. */
@@ -221,6 +222,31 @@ public final class PartitionView {
                 certificate == null || (paidAmount == 0 && !annotation.isClaimed())
                         ? 0
                         : reversals.getWindowEndHeight(spend, certificate));
+    }
+
+    /** Requires a valid signature of the owner. Never returns {@code INVALID_SIGNATURE}. */
+    public SpendVerdict getSpendVerdict(Spend spend) {
+        SpendDetails details = getSpendDetails(spend);
+        if (details.status().reversal() != null) {
+            return SpendVerdict.REVERSED;
+        }
+        return switch (CertificateEffect.of(details.status().certificate())) {
+            case PAID -> SpendVerdict.PAID;
+            case PARTLY_PAID -> details.isClaimFromGateway() ? SpendVerdict.PAID : SpendVerdict.CONSUMED;
+            case RETURNED, PARTLY_RETURNED -> SpendVerdict.REVERSED;
+            case NONE -> getVerdictFromCoins(spend);
+        };
+    }
+
+    private SpendVerdict getVerdictFromCoins(Spend spend) {
+        List<LockEntry> inputLocks = new ArrayList<>();
+        if (data.spends().resolveInputs(spend, inputLocks) != null) {
+            return SpendVerdict.UNDECIDED;
+        }
+        if (!data.spends().findConflicts(spend, inputLocks).isEmpty()) {
+            return SpendVerdict.CONSUMED;
+        }
+        return inputLocks.stream().allMatch(LockEntry::isLive) ? SpendVerdict.UNDECIDED : SpendVerdict.RECLAIMED;
     }
 
     /** Returns the settled certificates that conflict with {@code spend}: a few, and one of each other member that voted for any. */

@@ -18,9 +18,10 @@ import org.signonce.protocol.crypto.NetworkId;
  * A {@link PaymentEvent} as its batch holds it: a refund has the ID of its operation, but not yet its nonce.
  *
  * @param operationId null unless the event is a refund
+ * @param isFromGateway whether the event is a certificate that a gateway submitted
  */
 public record StoredPaymentEvent(
-        PaymentEvent event, @Nullable Hash operationId) {
+        PaymentEvent event, @Nullable Hash operationId, boolean isFromGateway) {
     /** One hash in 32,768 is within this bound. */
     private static final long MAX_UNAMBIGUOUS_NONCE = 1L << 48;
 
@@ -41,7 +42,7 @@ public record StoredPaymentEvent(
                         null,
                         false,
                         tap);
-                events.add(new StoredPaymentEvent(event, null));
+                events.add(new StoredPaymentEvent(event, null, false));
             }
         } else if (includesCertificates && block.data().length > 0) {
             var command = (Command.SettleCertificates)
@@ -70,7 +71,7 @@ public record StoredPaymentEvent(
         } else {
             if (tag == Entries.REFUND_ADVANCE_TAG && !events.isEmpty()) {
                 StoredPaymentEvent repayment = events.removeLast();
-                events.add(new StoredPaymentEvent(repayment.event().markAdvanced(), repayment.operationId()));
+                events.add(new StoredPaymentEvent(repayment.event().markAdvanced(), repayment.operationId(), false));
             }
             return;
         }
@@ -83,7 +84,7 @@ public record StoredPaymentEvent(
                 null,
                 false,
                 Spend.readFrom(entry));
-        events.add(new StoredPaymentEvent(event, operationId));
+        events.add(new StoredPaymentEvent(event, operationId, false));
     }
 
     private static void addCertificates(
@@ -97,7 +98,7 @@ public record StoredPaymentEvent(
                 PaymentEvent.Kind kind = getKind(Outcome.fromId(outcomeIds[index]));
                 var event = new PaymentEvent(
                         location.getPosition(index), kind, spend.amount(), command.voters()[index], null, false, spend);
-                events.add(new StoredPaymentEvent(event, null));
+                events.add(new StoredPaymentEvent(event, null, command.isFromAcquirer()));
             }
         }
     }

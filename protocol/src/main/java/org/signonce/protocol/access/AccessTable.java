@@ -140,8 +140,10 @@ public final class AccessTable {
                     define(LedgerMethods.GET_BOND_DETAILS, Kind.OPEN, ANYONE),
                     restrictToAccount(LedgerMethods.GET_ACCOUNT_DETAILS, account -> account),
                     restrict(LedgerMethods.GET_SPEND_DETAILS, List.of(SPEND_PARTY, ACQUIRER, AUDITOR)),
+                    restrict(LedgerMethods.GET_SPEND_VERDICTS, List.of(ACQUIRER, AUDITOR)),
                     restrictToAccount(LedgerMethods.GET_MOVEMENTS, MovementQuery::account),
                     restrict(LedgerMethods.FIND_PAYMENTS, List.of(NAMED_PAYEE, AUDITOR)),
+                    restrict(LedgerMethods.FIND_GATEWAY_SPENDS, List.of(NAMED_PAYEE, AUDITOR)),
                     restrict(
                             LedgerMethods.FIND_MORE_PAYMENTS,
                             List.of(
@@ -165,6 +167,7 @@ public final class AccessTable {
                     define(RelayMethods.SUBMIT_ENDORSED_CERTIFICATES, Kind.PRIVILEGED, ACQUIRER),
                     define(RelayMethods.GET_TIME, Kind.PRIVILEGED, ACQUIRER),
                     define(GatewayMethods.SUBMIT_PAYMENTS, Kind.TERMINAL, API_KEY),
+                    define(GatewayMethods.GET_PENDING_REASONS, Kind.TERMINAL, BEARER),
                     define(GatewayMethods.GET_TIME_BOUND, Kind.TERMINAL, ANYONE),
                     define(GatewayMethods.REVERSE_PAYMENTS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.REFUND_PAYMENTS, Kind.TERMINAL, API_KEY),

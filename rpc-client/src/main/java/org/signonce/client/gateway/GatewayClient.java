@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -64,7 +65,8 @@ public final class GatewayClient {
     }
 
     /**
-     * Submits payments and follows up those that are in progress, so no outcome is {@code IN_PROGRESS}. A call that may
+     * Submits payments and follows up those that are in progress, so no outcome is {@code IN_PROGRESS}. It also fetches the
+     * {@linkplain PaymentOutcome#reason reason} of a pending one, if time remains. A call that may
      * have reached the gateway yields {@code PENDING} for a wallet's request; a terminal's request yields {@code
      * TIMED_OUT} or a refusal with {@code UNAVAILABLE}, and must be reversed unless another attempt is accepted.
      */
@@ -238,9 +240,12 @@ public final class GatewayClient {
             OutcomeCallback<PaymentOutcome> callback) {
         List<PaymentRequest> followUps = new ArrayList<>();
         List<Integer> followUpIndexes = new ArrayList<>();
+        List<Integer> pendingIndexes = new ArrayList<>();
         for (int index = 0; index < requests.size(); index++) {
             PaymentRequest request = requests.get(index);
-            if (outcomes.get(index).status() != PaymentOutcome.Status.IN_PROGRESS) {
+            if (outcomes.get(index).equals(PaymentOutcome.PENDING) && elapsedMillis < request.timeoutMillis()) {
+                pendingIndexes.add(index);
+            } else if (outcomes.get(index).status() != PaymentOutcome.Status.IN_PROGRESS) {
                 callback.onOutcome(index, outcomes.get(index));
             } else if (elapsedMillis >= request.timeoutMillis()) {
                 callback.onOutcome(index, toPaymentOutcome(request, ErrorCode.TIMEOUT));
@@ -249,6 +254,13 @@ public final class GatewayClient {
                 followUpIndexes.add(index);
             }
         }
+        if (!pendingIndexes.isEmpty()) {
+            fetchPendingReasons(
+                    gateway,
+                    pendingIndexes.stream().map(requests::get).toList(),
+                    elapsedMillis,
+                    (index, outcome) -> callback.onOutcome(pendingIndexes.get(index), outcome));
+        }
         if (!followUps.isEmpty()) {
             submitBatch(
                     gateway,
@@ -256,6 +268,32 @@ public final class GatewayClient {
                     follower,
                     (index, outcome) -> callback.onOutcome(followUpIndexes.get(index), outcome));
         }
+    }
+
+    /** Each outcome is {@code PENDING}, with or without a reason. */
+    private void fetchPendingReasons(
+            Endpoint gateway,
+            List<PaymentRequest> requests,
+            long elapsedMillis,
+            OutcomeCallback<PaymentOutcome> callback) {
+        int timeoutMillis =
+                requests.stream().mapToInt(PaymentRequest::timeoutMillis).min().orElseThrow();
+        environment
+                .getNetwork()
+                .call(
+                        gateway,
+                        GatewayMethods.GET_PENDING_REASONS,
+                        requests.stream()
+                                .map(request -> request.payment().signedSpend())
+                                .toList(),
+                        Duration.ofMillis(timeoutMillis - elapsedMillis),
+                        result -> deliverResult(
+                                result,
+                                requests.size(),
+                                _ -> Optional.empty(),
+                                (index, reason) -> callback.onOutcome(
+                                        index,
+                                        reason.map(PaymentOutcome::ofPending).orElse(PaymentOutcome.PENDING))));
     }
 
     private static PaymentOutcome toPaymentOutcome(PaymentRequest request, ErrorCode code) {

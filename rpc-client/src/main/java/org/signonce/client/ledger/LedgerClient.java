@@ -16,6 +16,7 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -54,6 +55,7 @@ import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.api.ledger.SpendVerdict;
 import org.signonce.protocol.api.ledger.TimeReply;
 import org.signonce.protocol.api.ledger.TransferPage;
 import org.signonce.protocol.api.ledger.TransferQuery;
@@ -424,6 +426,10 @@ public final class LedgerClient {
 
     public void getSpendDetails(List<Spend> spends, Consumer<CallResult<List<SpendDetails>>> callback) {
         spendQueries.getSpendDetails(spends, callback);
+    }
+
+    public void getSpendVerdicts(List<SignedSpend> spends, Consumer<CallResult<List<SpendVerdict>>> callback) {
+        spendQueries.getSpendVerdicts(spends, callback);
     }
 
     /** Returns each spend's status, with a verified proof if it is reversed. */

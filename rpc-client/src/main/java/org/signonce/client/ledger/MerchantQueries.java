@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -50,6 +51,15 @@ public final class MerchantQueries {
                         callback,
                         answers ->
                                 continueLookup(query, new ArrayList<>(answers), new ArrayList<>(answers), callback)));
+    }
+
+    /** Returns whether the ledger has the certificate of {@code spend}, which pays a merchant, from a gateway. */
+    public void checkSubmittedByGateway(Spend spend, Consumer<CallResult<Boolean>> callback) {
+        caller.call(
+                routing.getSpendPartition(spend),
+                LedgerMethods.FIND_GATEWAY_SPENDS,
+                new PaymentQuery(spend.payee().key(), List.of(spend.id()), List.of(), /* includesCertificates= */ true),
+                result -> callback.accept(result.map(spendIds -> spendIds.contains(spend.id()))));
     }
 
     /** Adds to {@code answers} until no partition's last answer is full. */

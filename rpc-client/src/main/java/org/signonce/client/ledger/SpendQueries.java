@@ -5,11 +5,13 @@ import java.util.function.Consumer;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.ReversalStatus;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.api.ledger.SpendVerdict;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -47,6 +49,17 @@ final class SpendQueries {
                                 caller.call(partition, LedgerMethods.GET_SPEND_DETAILS, chunk, onAnswered),
                         callback)
                 .start(environment, routing::getSpendPartition);
+    }
+
+    void getSpendVerdicts(List<SignedSpend> spends, Consumer<CallResult<List<SpendVerdict>>> callback) {
+        new PartitionedCall<SignedSpend, SpendVerdict>(
+                        spends,
+                        _ -> 1,
+                        LedgerMethods.MAX_QUERY_ITEMS,
+                        (partition, chunk, onAnswered) ->
+                                caller.call(partition, LedgerMethods.GET_SPEND_VERDICTS, chunk, onAnswered),
+                        callback)
+                .start(environment, signed -> routing.getSpendPartition(signed.spend()));
     }
 
     void proveReversals(List<Spend> spends, Consumer<CallResult<List<ReversalStatus>>> callback) {

@@ -27,19 +27,19 @@ public sealed interface CollectionResult<T extends CertificateRequest> {
     record Certified<T extends CertificateRequest>(T request, Certificate certificate) implements CollectionResult<T> {}
 
     /**
-     * @param code retryable unless the payment is invalid or a quorum can never form
+     * @param code retryable unless the payment is invalid or the answers leave no quorum
      * @param finalRefusalCount how many operators gave a refusal that is not retryable
-     * @param isContradicted whether more than n - k operators named another spend of its coins, so that it never had a
-     *     certificate. A conflict without a name may be the spend's own coalesced record.
-     * @param isCodeCorroborated whether more than n - k operators refused with {@code code}
+     * @param isProven whether k unconvicted operators each named another spend of its coins or a reversal mark. More than n - k of
+     *     them are honest, so the spend is reversed or never has a certificate. Without this, it may have one from an earlier attempt.
+     * @param isReleased whether operators named a release of its coins, and none named a spend
      * @param answeredMembers the committee indexes of the operators that voted or gave a refusal that is not retryable
      */
     record Refused<T extends CertificateRequest>(
             T request,
             RefusalCode code,
             int finalRefusalCount,
-            boolean isContradicted,
-            boolean isCodeCorroborated,
+            boolean isProven,
+            boolean isReleased,
             MemberSet answeredMembers)
             implements CollectionResult<T> {
         /** Creates a refusal for which no operator was asked. */

@@ -159,6 +159,12 @@ public final class Receiver {
                 committee.threshold() + extraVotes <= unconvictedCount, RefusalCode.INSUFFICIENT_VOTES);
     }
 
+    /** Returns whether {@code extraVotes} needs more members than the committee of {@code spend} has, which never changes. */
+    public boolean exceedsCommitteeSize(Spend spend, int extraVotes) {
+        Committee committee = registry.findCommittee(spend.committeeId());
+        return committee != null && committee.threshold() + extraVotes > committee.size();
+    }
+
     /**
      * Checks that the committee of {@code spend} meets this receiver's floor on 2k - n. A spend to its owner is exempt, so
      * that funds can leave a weak committee. The network's floor applies only to new locks, and the ledger enforces it.
@@ -198,12 +204,6 @@ public final class Receiver {
             timePoller.refreshBound();
             return Validation.ofRefusal(RefusalCode.NO_TIME_BOUND);
         };
-    }
-
-    /** Returns whether the time rule refuses {@code payment} at every receiver from now on, whatever its bound and its backlog. */
-    public boolean isExpiryFinal(Payment payment) {
-        return timePoller.getSignedTimeMillis() + directory.parameters().acceptMarginMillis()
-                >= payment.getEarliestFallbackTimeMillis();
     }
 
     /**

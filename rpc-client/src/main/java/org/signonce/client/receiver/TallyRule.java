@@ -29,7 +29,8 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
         // payments into one further request instead of one per answer.
         if (shortfall <= 0
                 || tally.isDecided()
-                || (tally.hasConflict && !tally.getAwaited().isEmpty())) {
+                || (tally.hasConflict && !tally.getAwaited().isEmpty())
+                || isRuledOut(tally)) {
             return 0;
         }
         return Math.min(
@@ -42,12 +43,35 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
         int requiredVotes = tally.requiredVotes;
         if (tally.getVoters().subtract(excluded).size() >= requiredVotes) {
             tally.certify();
-        } else if (countOthers(tally.getFinalRefusers().union(excluded)) < requiredVotes && !lacksMarks(tally)) {
-            tally.refuse(tally.hasConflict ? RefusalCode.CONFLICT : getFinalRefusal(tally), committee.size());
+        } else if (isRuledOut(tally)) {
+            MemberSet contradictors = tally.getContradictors();
+            // The answers that are due may complete a proof. No further member is asked for one, since it might vote
+            // instead.
+            if (isProof(contradictors)) {
+                tally.refuse(getProvenRefusal(tally), /* isProven= */ true);
+            } else if (isCompletion || contradictors.isEmpty() || !isProof(contradictors.union(tally.getAwaited()))) {
+                tally.refuse(tally.hasConflict ? RefusalCode.CONFLICT : getFinalRefusal(tally), /* isProven= */ false);
+            }
         } else if (countOthers(tally.getFailed().union(excluded)) < requiredVotes && !awaitsAnswers(tally)) {
-            tally.refuse(RefusalCode.QUORUM_UNAVAILABLE, committee.size());
+            tally.refuse(RefusalCode.QUORUM_UNAVAILABLE, /* isProven= */ false);
         }
         return tally.isDecided();
+    }
+
+    private boolean isRuledOut(VoteTally<?> tally) {
+        return countOthers(tally.getFinalRefusers().union(excluded)) < tally.requiredVotes && !lacksMarks(tally);
+    }
+
+    /** Refusals are unsigned, and up to 2k - n - 1 members may lie, so n - k + 1 of them would prove nothing. */
+    private boolean isProof(MemberSet contradictors) {
+        return contradictors.subtract(excluded).size() >= committee.threshold();
+    }
+
+    /** Among 2k - n members that report a reversal, one is honest. */
+    private RefusalCode getProvenRefusal(VoteTally<?> tally) {
+        return Collections.frequency(tally.finalRefusals, RefusalCode.REVERSED) >= committee.getQuorumOverlap()
+                ? RefusalCode.REVERSED
+                : RefusalCode.CONFLICT;
     }
 
     /** Some of the refusals may be lies, so only a quorum of answers makes a reversal final. */

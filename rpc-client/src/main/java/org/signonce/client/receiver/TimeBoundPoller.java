@@ -22,7 +22,6 @@ final class TimeBoundPoller {
     private final List<Endpoint> trustedGateways;
     private final LedgerTimeBound bound;
     private long nextQueryMillis = Long.MIN_VALUE;
-    private long signedTimeMillis;
     private int partition;
     private boolean isLedgerAnswering;
 
@@ -40,11 +39,6 @@ final class TimeBoundPoller {
         this.bound = bound;
         this.partition =
                 environment.getRandom().nextInt(directory.ledgerPartitions().size());
-    }
-
-    /** Returns the newest time that the ledger has signed, which is a lower bound on ledger time, or 0. */
-    long getSignedTimeMillis() {
-        return signedTimeMillis;
     }
 
     void startPolling() {
@@ -67,7 +61,6 @@ final class TimeBoundPoller {
         ledger.getTimeMillis(partition, result -> {
             if (result instanceof CallResult.Success<Long>(Long batchTimeMillis)) {
                 isLedgerAnswering = true;
-                signedTimeMillis = Math.max(signedTimeMillis, batchTimeMillis);
                 // The next batch may be sealed immediately after the answer.
                 bound.offerBound(
                         queryTime, batchTimeMillis + directory.parameters().batchIntervalMillis());

@@ -15,6 +15,8 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.Statement;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
@@ -233,7 +235,13 @@ final class VoteRound<T extends CertificateRequest> {
             // This receiver has verified the payment and its committee, so the operator lies or lags.
             tally.addRefusal(member, RefusalCode.UNAVAILABLE);
         } else {
-            tally.contradictionCount += refused.conflictingSpendId() == null ? 0 : 1;
+            Hash namedId = refused.code() == RefusalCode.CONFLICT ? refused.conflictingSpendId() : null;
+            // A conflict without a name may be the spend's own coalesced record.
+            if (namedId != null || refused.code() == RefusalCode.REVERSED) {
+                tally.addContradictor(member);
+            }
+            tally.hasNamedRelease |= Statement.RELEASED.equals(namedId);
+            tally.hasNamedSpend |= namedId != null && !Statement.RELEASED.equals(namedId);
             tally.addRefusal(member, refused.code());
         }
     }

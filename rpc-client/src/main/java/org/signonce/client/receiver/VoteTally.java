@@ -1,7 +1,6 @@
 package org.signonce.client.receiver;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +18,9 @@ final class VoteTally<T extends CertificateRequest> {
     /** The codes that are not retryable, in order of arrival. */
     final List<RefusalCode> finalRefusals = new ArrayList<>(0);
 
-    /** How many members have named a conflicting spend. */
-    int contradictionCount;
-
     boolean hasConflict;
+    boolean hasNamedRelease;
+    boolean hasNamedSpend;
     int reportedVoteCount;
     boolean isConflictReported;
 
@@ -32,6 +30,7 @@ final class VoteTally<T extends CertificateRequest> {
     private long votedBits;
     private long failedBits;
     private long finalRefusalBits;
+    private long contradictorBits;
 
     private final int threshold;
     private @Nullable CollectionResult<T> result;
@@ -63,6 +62,15 @@ final class VoteTally<T extends CertificateRequest> {
     /** Returns the members of {@link #getFailed} whose refusal is not retryable. */
     MemberSet getFinalRefusers() {
         return new MemberSet(finalRefusalBits);
+    }
+
+    /** Returns the members that have named another spend of these coins, or a reversal mark. */
+    MemberSet getContradictors() {
+        return new MemberSet(contradictorBits);
+    }
+
+    void addContradictor(int member) {
+        contradictorBits |= MemberSet.of(member).bits();
     }
 
     /** Returns the members that failed by their own fault. A final refusal is one only if the others certified the spend. */
@@ -103,13 +111,13 @@ final class VoteTally<T extends CertificateRequest> {
                 request, new Certificate(request.getPayment().signedSpend(), votes));
     }
 
-    void refuse(RefusalCode code, int committeeSize) {
+    void refuse(RefusalCode code, boolean isProven) {
         result = new CollectionResult.Refused<>(
                 request,
                 code,
                 getFinalRefusers().size(),
-                contradictionCount > committeeSize - threshold,
-                Collections.frequency(finalRefusals, code) > committeeSize - threshold,
+                isProven,
+                hasNamedRelease && !hasNamedSpend,
                 getVoters().union(getFinalRefusers()));
     }
 

@@ -193,7 +193,7 @@ class RuleMutationTest {
     private static void nameAnotherSpendForARetry(Testbed testbed) {
         testbed.simulation
                 .getNetwork()
-                .dropMessages(message -> message.hasMethod(LedgerMethods.GET_SPEND_DETAILS)
+                .dropMessages(message -> message.hasMethod(LedgerMethods.GET_SPEND_VERDICTS)
                         && message.source().organization().equals(Testbed.ACQUIRER));
         wrapHandler(testbed, GuarantorMethods.VOTE, handler -> {
             Set<Hash> seenIds = new HashSet<>();

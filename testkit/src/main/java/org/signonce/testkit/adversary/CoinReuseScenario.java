@@ -70,7 +70,7 @@ final class CoinReuseScenario extends PeriodicScenario {
                     Attacker.awaitResult(attacker.getTerminal().payAtGateway(payment, firstOffset + count));
             boolean isFinalRefusal =
                     outcome.refusal() != null && !outcome.refusal().isRetryable();
-            if (outcome.isAccepted() || isFinalRefusal || count == MAX_SUBMISSIONS) {
+            if (outcome.isAccepted() || isFinalRefusal || outcome.reason() != null || count == MAX_SUBMISSIONS) {
                 return outcome;
             }
             Thread.sleep(RETRY_DELAY_MILLIS);

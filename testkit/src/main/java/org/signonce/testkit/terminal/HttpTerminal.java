@@ -261,7 +261,10 @@ final class HttpTerminal implements SeparateTerminal {
         }
 
         private void handleResponse(HttpLink.Response response) {
-            if (followsAdmitPercent && response.status() >= 500) {
+            RefusalCode reason = response.status() == 504
+                    ? REFUSALS_BY_NAME.get(parseError(response).path("reason").asText())
+                    : null;
+            if (followsAdmitPercent && response.status() >= 500 && reason == null) {
                 throttle.recordOverload();
             }
             if (throttle.needsAdvice() && !response.equals(HttpLink.Response.NONE)) {
@@ -280,8 +283,10 @@ final class HttpTerminal implements SeparateTerminal {
             }
             if (!response.equals(HttpLink.Response.NONE)) {
                 JsonNode error = parseError(response);
-                lastRefusal = REFUSALS_BY_NAME.get(error.path("code").asText());
-                if (!error.path("retryable").asBoolean()) {
+                lastRefusal = reason != null
+                        ? reason
+                        : REFUSALS_BY_NAME.get(error.path("code").asText());
+                if (!error.path("retryable").asBoolean() || reason == RefusalCode.CONFLICT) {
                     fail(TapResult.Status.REFUSED, Objects.requireNonNull(lastRefusal, response.body()));
                     return;
                 }

@@ -1,7 +1,10 @@
 package org.signonce.protocol.api.gateway;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
@@ -32,6 +35,20 @@ public final class GatewayMethods {
                     createBatchCodec(PaymentRequest::readFrom),
                     createBatchCodec(PaymentOutcome::readFrom))
             .asRepeatableIf(GatewayMethods::areAllTaps);
+
+    /**
+     * Returns, for each spend, the {@link PaymentOutcome#reason} of the {@code PENDING} outcome that this gateway has just sent for it,
+     * if it had one. The outcomes of {@link #SUBMIT_PAYMENTS} keep the encoding that older clients read.
+     */
+    public static final Method<List<SignedSpend>, List<Optional<RefusalCode>>> GET_PENDING_REASONS = new Method<>(
+            485,
+            "gateway.get_pending_reasons",
+            Access.PUBLIC,
+            createBatchCodec(SignedSpend::readFrom),
+            new Codec<Optional<RefusalCode>>(
+                            (writer, reason) -> writer.writeOptional(reason.orElse(null)),
+                            reader -> Optional.ofNullable(reader.readOptional(RefusalCode::readFrom)))
+                    .toListCodec("batch size", MAX_BATCH_SIZE));
 
     /** Returns the gateway's upper bound on ledger time in milliseconds, or fails with {@code UNAVAILABLE}. */
     public static final Method<Empty, Long> GET_TIME_BOUND = new Method<>(
@@ -66,7 +83,7 @@ public final class GatewayMethods {
 
     /**
      * Returns the spend that refunds and status queries name. Fails with {@code NOT_FOUND} until the tap has reached the
-     * ledger, and with {@code FAILED_PRECONDITION} if several payments with that ID are paid.
+     * ledger, and with {@code FAILED_PRECONDITION} if several spends have that ID, reversed ones included.
      */
     public static final Method<PaymentLookup, Spend> FIND_PAYMENT = new Method<>(
             441, "gateway.find_payment", Access.PUBLIC, Codec.of(PaymentLookup::readFrom), Codec.of(Spend::readFrom));

@@ -10,13 +10,11 @@ import org.signonce.protocol.codec.Encodable;
 /**
  * A gateway's answer to one {@link PaymentRequest}.
  *
- * @param refusal present exactly when the status is {@code REFUSED}
+ * @param code the {@link #refusal} or the {@link #reason}. The encoding omits a reason: see {@link GatewayMethods#GET_PENDING_REASONS}.
  * @param certificate present only when the status is {@code ACCEPTED} and the request asked for it
  */
 public record PaymentOutcome(
-        Status status,
-        @Nullable RefusalCode refusal,
-        @Nullable Certificate certificate) implements Encodable {
+        Status status, @Nullable RefusalCode code, @Nullable Certificate certificate) implements Encodable {
     public static final PaymentOutcome ACCEPTED = new PaymentOutcome(Status.ACCEPTED, null, null);
     public static final PaymentOutcome TIMED_OUT = new PaymentOutcome(Status.TIMED_OUT, null, null);
     public static final PaymentOutcome PENDING = new PaymentOutcome(Status.PENDING, null, null);
@@ -37,14 +35,19 @@ public record PaymentOutcome(
     }
 
     public PaymentOutcome {
-        if ((refusal != null) != (status == Status.REFUSED) || (certificate != null && status != Status.ACCEPTED)) {
+        boolean isCodeValid = status == Status.PENDING || (code != null) == (status == Status.REFUSED);
+        if (!isCodeValid || (certificate != null && status != Status.ACCEPTED)) {
             throw new IllegalArgumentException(
-                    "status %s does not match refusal %s or the certificate".formatted(status, refusal));
+                    "status %s does not match code %s or the certificate".formatted(status, code));
         }
     }
 
     public static PaymentOutcome ofRefusal(RefusalCode refusal) {
         return new PaymentOutcome(Status.REFUSED, refusal, null);
+    }
+
+    public static PaymentOutcome ofPending(RefusalCode reason) {
+        return new PaymentOutcome(Status.PENDING, reason, null);
     }
 
     public static PaymentOutcome ofCertificate(Certificate certificate) {
@@ -61,6 +64,16 @@ public record PaymentOutcome(
         };
     }
 
+    /** Returns the code exactly when the status is {@code REFUSED}. */
+    public @Nullable RefusalCode refusal() {
+        return status == Status.REFUSED ? code : null;
+    }
+
+    /** Returns the code that ended a {@code PENDING} attempt, although nothing proves that the spend is never paid. */
+    public @Nullable RefusalCode reason() {
+        return status == Status.PENDING ? code : null;
+    }
+
     public boolean isAccepted() {
         return status == Status.ACCEPTED;
     }
@@ -68,14 +81,15 @@ public record PaymentOutcome(
     /** Returns whether the payment failed for lack of time, capacity or operators, so that the next one may fail too. */
     public boolean indicatesOverload() {
         return status == Status.TIMED_OUT
-                || status == Status.PENDING
-                || refusal == RefusalCode.OVERLOADED
-                || refusal == RefusalCode.QUORUM_UNAVAILABLE;
+                || (status == Status.PENDING && code == null)
+                || code == RefusalCode.OVERLOADED
+                || code == RefusalCode.QUORUM_UNAVAILABLE;
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         OrdinalCodec.write(writer, status);
+        RefusalCode refusal = refusal();
         if (refusal != null) {
             writer.write(refusal);
         } else if (isAccepted()) {

@@ -8,6 +8,7 @@ import org.signonce.protocol.Evidence;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -164,6 +165,13 @@ public final class LedgerMethods {
             SPENDS,
             Codec.of(SpendDetails::readFrom).toListCodec("status count", MAX_QUERY_ITEMS));
 
+    /** Verifies the owner's signature of each spend, so that nobody can probe a lock with an invented one. */
+    public static final Method<List<SignedSpend>, List<SpendVerdict>> GET_SPEND_VERDICTS = define(
+            360,
+            "get_spend_verdicts",
+            Codec.of(SignedSpend::readFrom).toListCodec("spend count", MAX_QUERY_ITEMS),
+            Codec.of(SpendVerdict::readFrom).toListCodec("verdict count", MAX_QUERY_ITEMS));
+
     /** Every partition holds a part of an account's movements. */
     public static final Method<MovementQuery, MovementPage> GET_MOVEMENTS =
             define(329, "get_movements_v2", Codec.of(MovementQuery::readFrom), Codec.of(MovementPage::readFrom));
@@ -177,6 +185,13 @@ public final class LedgerMethods {
 
     public static final Method<ContinuedPaymentQuery, List<PaymentEvent>> FIND_MORE_PAYMENTS =
             define(354, "find_more_payments", Codec.of(ContinuedPaymentQuery::readFrom), FIND_PAYMENTS.responseCodec());
+
+    /** Returns the IDs of the matching spends whose certificate a gateway submitted, and not their owner. */
+    public static final Method<PaymentQuery, List<Hash>> FIND_GATEWAY_SPENDS = define(
+            361,
+            "find_gateway_spends",
+            Codec.of(PaymentQuery::readFrom),
+            Hash.CODEC.toListCodec("spend count", PaymentQuery.MAX_EVENTS));
 
     public static final Method<PaymentFeedQuery, PaymentFeedPage> READ_PAYMENT_FEED =
             define(351, "read_payment_feed", Codec.of(PaymentFeedQuery::readFrom), Codec.of(PaymentFeedPage::readFrom));
