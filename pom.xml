@@ -33,6 +33,9 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.timeout>15m</test.timeout>
+    <!-- Test JVMs for each module, per core and at least one. Several modules are tested at a time. -->
+    <test.forkCount>0.2C</test.forkCount>
+    <test.jvmOptions>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g</test.jvmOptions>
     <ratis.version>3.3.1</ratis.version>
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF</errorprone.options>
   </properties>
@@ -185,9 +188,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-modules=jdk.incubator.vector -Xmx4g</argLine>
-          <!-- One test JVM per 5 cores, and at least one: a test may start a cluster of 30 processes. -->
-          <forkCount>0.2C</forkCount>
+          <argLine>${test.jvmOptions} --add-modules=jdk.incubator.vector</argLine>
+          <forkCount>${test.forkCount}</forkCount>
           <!-- A fixed order, in which RollingUpgradeTest, the longest, starts early. -->
           <runOrder>reversealphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
@@ -224,6 +226,8 @@
     <profile>
       <id>lint</id>
       <build>
+        <!-- The compiler skips classes that are up to date, so those of an ordinary build would never be checked. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

@@ -72,7 +72,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- Without the Vector API module: when its code is ready depends on real time, and it adds hints to vote requests. -->
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g</argLine>
+          <argLine>${test.jvmOptions}</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -8,7 +8,16 @@
   </parent>
   <artifactId>signonce-system-tests</artifactId>
   <description>Tests on clusters of real processes, and architecture tests.</description>
+  <properties>
+    <!-- A test may start a cluster of 30 processes, but mostly waits for its batches and timeouts. -->
+    <test.forkCount>0.35C</test.forkCount>
+  </properties>
   <dependencies>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.signonce</groupId>
       <artifactId>signonce-bench</artifactId>
@@ -35,4 +44,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A test's cluster then gets the JVM options of a small machine, and starts with a third of the CPU time.
+               Clusters that the launcher starts keep the optimizing compiler and the vector code. -->
+          <argLine>${test.jvmOptions} --add-modules=jdk.incubator.vector -XX:ActiveProcessorCount=4</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

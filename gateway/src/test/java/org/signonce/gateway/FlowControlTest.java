@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +15,7 @@ import org.signonce.gateway.TerminalFleet.Interval;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** Gateways and separate terminals together, after events that make the shoppers' retries exceed the capacity. */
+@Tag("slow")
 class FlowControlTest {
     private static final double IGNORE_ADVICE_SHARE = 0.02;
     private static final double NORMAL_LOAD = 0.7;

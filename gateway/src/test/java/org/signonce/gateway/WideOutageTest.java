@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +17,7 @@ import org.signonce.protocol.TestNetwork;
 import org.signonce.runtime.rpc.Endpoint;
 
 /** Separate terminals pay through an 18-of-30 committee in three sites while many machines fail at once. */
+@Tag("slow")
 class WideOutageTest {
     private static final int SITE_COUNT = 3;
     private static final Duration SITE_DELAY = Duration.ofMillis(12);

@@ -1,11 +1,11 @@
 package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.systemtests.TestRandom.RANDOM;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,8 +51,6 @@ public final class ClusterExtension
     public static final Duration TIMEOUT = Duration.ofMinutes(2);
     /** For a tap that must be accepted. */
     public static final Duration TAP_TIMEOUT = Duration.ofSeconds(20);
-
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Topology topology;
     private final Consumer<LocalCluster> beforeStart;
@@ -200,7 +198,7 @@ public final class ClusterExtension
         directory = Path.of("target", "clusters", context.getRequiredTestClass().getSimpleName())
                 .toAbsolutePath();
         Directories.deleteRecursively(directory);
-        cluster = LocalCluster.create(directory, topology);
+        cluster = LocalCluster.create(directory, topology, RANDOM);
         beforeStart.accept(cluster);
         cluster.startAll(_ -> {});
         network = getDeployment().readNetworkDirectory();

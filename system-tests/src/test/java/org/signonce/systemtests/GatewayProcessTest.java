@@ -2,6 +2,7 @@ package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
+import static org.signonce.systemtests.TestRandom.RANDOM;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -11,7 +12,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -169,6 +169,6 @@ class GatewayProcessTest {
     }
 
     private static Payment signPayment(Wallet wallet, GatewayCredential credential) {
-        return wallet.pay(new Invoice(credential.merchant(), 1, PaymentId.createRandom(1, new SecureRandom())));
+        return wallet.pay(new Invoice(credential.merchant(), 1, PaymentId.createRandom(1, RANDOM)));
     }
 }

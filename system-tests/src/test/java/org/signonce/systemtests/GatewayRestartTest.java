@@ -3,8 +3,8 @@ package org.signonce.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
+import static org.signonce.systemtests.TestRandom.RANDOM;
 
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -164,7 +164,7 @@ class GatewayRestartTest {
     }
 
     private static PaymentId createPaymentId() {
-        return PaymentId.createRandom(1, new SecureRandom());
+        return PaymentId.createRandom(1, RANDOM);
     }
 
     private PaymentOutcome submitUntilDecided(int gatewayIndex, Payment payment) throws Exception {

@@ -3,11 +3,11 @@ package org.signonce.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import static org.signonce.systemtests.HttpApiClient.createSubmission;
+import static org.signonce.systemtests.TestRandom.RANDOM;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -58,8 +58,6 @@ class HttpApiTest {
     @RegisterExtension
     static final ClusterExtension CLUSTER = new ClusterExtension(
             ClusterExtension.createSmallTopology().ledgerPartitions(2).build());
-
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     private HttpApiClient api;
     private TokenAuthority tokens;

@@ -1,7 +1,8 @@
 package org.signonce.systemtests;
 
+import static org.signonce.systemtests.TestRandom.RANDOM;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
@@ -15,7 +16,6 @@ import org.signonce.systemtests.HttpApiClient.Reply;
 
 /** A new merchant that calls the first gateway with its own API key. */
 final class HttpMerchant {
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     final HttpApiClient api;
     final SigningKey key;

@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code signonce test} with a PATH that lacks Chromium, and on which Maven and apt-get are stubs. */
 class TestCommandTest {
@@ -19,7 +21,9 @@ class TestCommandTest {
 
     @BeforeEach
     void createPath() throws Exception {
-        runProcess(pathDirectory, "bash", "-c", "ln -s $(type -P bash dirname readlink grep locale sort) .");
+        runProcess(pathDirectory, "bash", "-c", "ln -s $(type -P bash cat dirname readlink grep locale sed sort) .");
+        // The command must not delete the reports of the run that this test is part of.
+        writeStub("rm", "");
         for (String name : List.of("mvn", "apt-get", "git", "curl", "jq", "npm", "promtool")) {
             writeStub(name, "echo \"ran " + name + " $*\"");
         }
@@ -64,6 +68,25 @@ class TestCommandTest {
         assertThat(runLauncher("test -Dtest=OutageTest"))
                 .contains("ran mvn", "exit code 0")
                 .doesNotContain("apt-get");
+    }
+
+    @Test
+    void quickTierSkipsSlowTestsAndNeedsNoPrerequisites() throws Exception {
+        assertThat(runLauncher("test --quick"))
+                .contains(
+                        "!system-tests -DexcludedGroups=slow spotless:check test\n",
+                        "Slowest test classes",
+                        "exit code 0")
+                .doesNotContain("apt-get");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"spotless:check", "-Plint", "verify"})
+    void failureOfAnyStepFailsTheCommand(String mavenArgument) throws Exception {
+        writeStub("chromium", "");
+        writeStub("mvn", "case \"$*\" in *" + mavenArgument + "*) exit 1 ;; esac");
+
+        assertThat(runTestCommand()).contains("exit code 1");
     }
 
     private String runTestCommand() throws Exception {

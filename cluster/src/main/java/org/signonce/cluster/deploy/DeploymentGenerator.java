@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.cluster.Deployment;
@@ -40,8 +41,6 @@ import org.signonce.runtime.rpc.Endpoint;
 
 /** Generates a new network: every organization's keys, the network directory and one directory for each node. */
 public final class DeploymentGenerator {
-    private static final SecureRandom RANDOM = new SecureRandom();
-
     @FunctionalInterface
     private interface NodeAction {
         void apply(NodeSpec node) throws IOException;
@@ -50,9 +49,16 @@ public final class DeploymentGenerator {
     private final Deployment deployment;
     private final Topology topology;
     private final boolean exposesMetrics;
+    private final RandomGenerator networkIdSource;
 
     /** If {@code exposesMetrics}, the metrics and health endpoints listen on every interface instead of loopback. */
     public DeploymentGenerator(Deployment deployment, boolean exposesMetrics) {
+        this(deployment, exposesMetrics, new SecureRandom());
+    }
+
+    /** Draws the network ID, which is public, from {@code networkIdSource}. Secret keys never come from it. */
+    public DeploymentGenerator(Deployment deployment, boolean exposesMetrics, RandomGenerator networkIdSource) {
+        this.networkIdSource = networkIdSource;
         this.deployment = deployment;
         this.topology = deployment.topology();
         this.exposesMetrics = exposesMetrics;
@@ -184,7 +190,7 @@ public final class DeploymentGenerator {
                 .mapToObj(index -> new GatewayGroup(listEndpoints(Role.GATEWAY, index)))
                 .toList();
         byte[] networkId = new byte[Hash.BYTES];
-        RANDOM.nextBytes(networkId);
+        networkIdSource.nextBytes(networkId);
         var parameters = topology.createParameters(
                 NetworkId.fromHex(HexFormat.of().formatHex(networkId)),
                 deployment

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.Deployment;
@@ -58,13 +60,19 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Generates keys, configurations and empty data directories in {@code directory}, and starts nothing. */
     public static LocalCluster create(Path directory, Topology topology) throws IOException {
+        return create(directory, topology, new SecureRandom());
+    }
+
+    /** Like {@link #create(Path, Topology)}. A seeded {@code networkIdSource} repeats the assignment of keys to partitions. */
+    public static LocalCluster create(Path directory, Topology topology, RandomGenerator networkIdSource)
+            throws IOException {
         PortReservation ports = PortReservation.reserve(NodeLayout.countNodes(topology), NodeSpec.PORT_COUNT);
         try {
             List<NodeSpec> nodes = NodeLayout.assignLoopbackPorts(
                     topology, nodeIndex -> ports.getFirstPort(nodeIndex, NodeSpec.PORT_COUNT));
             var deployment =
                     new Deployment(Files.createDirectories(FileNames.resolveLinks(directory)), topology, nodes);
-            var generator = new DeploymentGenerator(deployment, /* exposesMetrics= */ false);
+            var generator = new DeploymentGenerator(deployment, /* exposesMetrics= */ false, networkIdSource);
             generator.generateFiles();
             generator.initializeNodes();
             var cluster = new LocalCluster(deployment, ports);

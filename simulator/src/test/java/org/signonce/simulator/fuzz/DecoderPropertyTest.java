@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.signonce.simulator.common.ByteMutator;
 
 /** Feeds every decoder seeded mutations of valid inputs: it must refuse cleanly, or return a value that round-trips. */
+@Tag("slow")
 class DecoderPropertyTest {
     private static final int INPUT_COUNT = 1_000;
     private static final int MAX_POOL_SIZE = 100;

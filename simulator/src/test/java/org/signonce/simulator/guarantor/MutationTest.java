@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.signonce.guarantor.feed.FeedProgress;
 import org.signonce.guarantor.feed.ProgressExchange;
@@ -43,6 +44,7 @@ import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
 /** Shows that the simulation can fail: with any one safety mechanism removed, some seed finds a violation. */
+@Tag("slow")
 class MutationTest {
     private static final int MAX_SEEDS = 1_000;
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,7 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.runtime.simulated.Message;
 import org.signonce.simulator.SeedRunner;
 
+@Tag("slow")
 class NetworkSimulationTest {
     private static final int MAX_MUTATION_SEEDS = 200;
     private static final NetworkScenario COLLUDING = NetworkScenario.createScripted(

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.gateway.group.PaymentIdClaims;
@@ -44,6 +45,7 @@ import org.signonce.simulator.fuzz.DecoderCatalog;
 import org.signonce.simulator.guarantor.Decorators;
 
 /** Shows that the monitor of each rule can fail: with a defect in the nodes' network, some seed violates that rule. */
+@Tag("slow")
 class RuleMutationTest {
     private static final int MAX_SEEDS = 20;
 

@@ -32,6 +32,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +53,7 @@ import org.signonce.runtime.tls.CertificateAuthority;
 
 /** One real Ratis follower, n0, to which the test sends the messages of the leaders n1 and n2. */
 @Timeout(value = 3, unit = MINUTES)
+@Tag("slow")
 class RaftRegisterTest {
     private static final String LOG_WORKER_START = "SegmentedRaftLogWorker.runWorker";
     private static final String APPEND_SUBMITTED = "RaftServerImpl.appendEntries.logComplete";
