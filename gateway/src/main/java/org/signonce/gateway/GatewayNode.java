@@ -21,6 +21,8 @@ import org.signonce.gateway.group.PaymentIdChecker;
 import org.signonce.gateway.group.PaymentIdFetcher;
 import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.group.SpendInspector;
+import org.signonce.gateway.migration.CompletionOutboxDrainer;
+import org.signonce.gateway.migration.CompletionOutboxPeer;
 import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxKind;
@@ -28,10 +30,11 @@ import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.RetryResolver;
+import org.signonce.gateway.reversal.ReleaseService;
+import org.signonce.gateway.reversal.ReservedShare;
+import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
-import org.signonce.gateway.settlement.ReleaseService;
-import org.signonce.gateway.settlement.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.PartitionKey;
@@ -68,7 +71,7 @@ public final class GatewayNode implements Node {
             GroupStateSynchronizer groupState,
             AdmissionControl admission,
             Outbox certificateOutbox,
-            Outbox completionOutbox,
+            CompletionOutboxDrainer formerCompletions,
             CertificateStore certificates,
             RecentSpends recentSpends,
             PaymentIdFetcher paymentIds,
@@ -133,8 +136,6 @@ public final class GatewayNode implements Node {
         SequencedMap<Endpoint, Integer> sitesByPeer = membership.numberPeerSites(config.memberSites());
         Outbox certificateOutbox =
                 new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, sitesByPeer, recentSpends);
-        Outbox completionOutbox =
-                new Outbox(environment, networkId, config, OutboxKind.COMPLETIONS, sitesByPeer, recentSpends);
         CertificateStore certificates =
                 new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound(), recentSpends);
 
@@ -173,7 +174,8 @@ public final class GatewayNode implements Node {
                 paymentIds,
                 paymentIdChecker,
                 new RetryResolver(environment, ledger, inspector));
-        ReleaseService releases = new ReleaseService(environment, receiver, ledger, admission);
+        ReservedShare returnShare = new ReservedShare(environment, admission);
+        ReleaseService releases = new ReleaseService(environment, receiver, ledger, admission, returnShare);
         ReversalService reversalService = new ReversalService(
                 environment,
                 new ReversalService.Dependencies(
@@ -182,13 +184,12 @@ public final class GatewayNode implements Node {
                         secrets.reversalKeySource(),
                         ledger,
                         receiver,
-                        certificates,
-                        completionOutbox,
                         admission,
+                        returnShare,
                         recentSpends,
                         merchants,
-                        releases,
-                        otherGroups));
+                        releases));
+        var formerCompletions = new CompletionOutboxDrainer(environment, networkId, reversalService);
         SettlementService settlements = new SettlementService(
                 environment, networkId, authorizer, secrets.reversalKeySource(), ledger, reversalService, inspector);
         components = new Components(
@@ -198,7 +199,7 @@ public final class GatewayNode implements Node {
                 groupState,
                 admission,
                 certificateOutbox,
-                completionOutbox,
+                formerCompletions,
                 certificates,
                 recentSpends,
                 paymentIds,
@@ -217,9 +218,10 @@ public final class GatewayNode implements Node {
                 environment, directory, self, receiver, ledger, certificateOutbox, recentSpends));
         new LedgerRelay(environment, directory).registerMethods();
         reversalService.start();
+        formerCompletions.start();
+        CompletionOutboxPeer.registerMethods(environment.getNetwork(), networkId, reversalService);
         scrubber = new StorageScrubber(environment, (name, position) -> {
             certificateOutbox.repairLog(name, position);
-            completionOutbox.repairLog(name, position);
             recentSpends.repairLog(name, position);
         });
         scrubber.start();
@@ -279,13 +281,13 @@ public final class GatewayNode implements Node {
         if (!components.earlyReversals.isLoaded()) {
             return "waiting for the reversals that guarantors have not marked: start or upgrade the ledger";
         }
-        if (!components.payments.isAdmitting() || !components.completionOutbox.isWritable()) {
+        if (!components.payments.isAdmitting()) {
             return "the gateway is stopping, reaches no peer, or has a full outbox";
         }
         if (components.receiver.getTimeBound().getBoundMillis().isEmpty()) {
             return "waiting for a bound on ledger time from the ledger or a peer";
         }
-        return components.certificateOutbox.isRebuilt() && components.completionOutbox.isRebuilt()
+        return components.certificateOutbox.isRebuilt()
                 ? null
                 : "copying the outboxes of the other gateways; a new or damaged disk needs all of them";
     }
@@ -302,7 +304,9 @@ public final class GatewayNode implements Node {
             status.put("recent_conflicts", components.payments.listRecentConflicts());
             status.put("outbox_writable", components.certificates.isWritable());
             status.put("outbox_entries", components.certificateOutbox.getEntryCount());
-            status.put("completion_entries", components.completionOutbox.getEntryCount());
+            status.put(
+                    "completion_entries",
+                    components.reversals.countUnreturnedSpends() + components.formerCompletions.countPendingSpends());
             status.put("backlog_age_millis", components.certificates.getBacklogAgeMillis());
             status.put("convicted_operators", components.receiver.getRegistry().listConvictedOperators());
             components.receiver.getTimeBound().getBoundMillis().ifPresent(ms -> status.put("time_bound_millis", ms));
@@ -328,8 +332,7 @@ public final class GatewayNode implements Node {
         Components running = getComponents();
         boolean isDrained = running.admission.getInFlightCount() == 0 && !running.certificateOutbox.hasOwnEntries();
         if (isDrained || environment.getMonotonicMillis() >= deadlineMillis) {
-            running.certificateOutbox.flushReleases(() ->
-                    running.completionOutbox.flushReleases(() -> running.recentSpends.flushPaymentIds(onStopped)));
+            running.certificateOutbox.flushReleases(() -> running.recentSpends.flushPaymentIds(onStopped));
         } else {
             environment.schedule(DRAIN_POLL_INTERVAL, () -> awaitDrained(deadlineMillis, onStopped));
         }

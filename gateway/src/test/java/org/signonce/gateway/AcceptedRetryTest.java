@@ -201,10 +201,7 @@ class AcceptedRetryTest {
         fixture.setBehavior(Behavior.HONEST, 0, 1, 2, 3, 4);
         fixture.runBatches(10);
 
-        long balance = fixture.getBalance(payer.key);
-        expectFailure(
-                "only the group that has answered a reversal stores its completion",
-                () -> assertThat(balance).isEqualTo(PRICE));
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
         IntStream.range(0, 3).forEach(fixture::startGateway);
         fixture.runBatches(6);
         assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);

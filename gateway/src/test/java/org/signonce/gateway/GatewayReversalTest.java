@@ -112,18 +112,21 @@ class GatewayReversalTest {
     }
 
     @Test
-    void completionEndsWhenAQuorumCanNeverForm() {
+    void spendWhoseCoinsAnotherHoldsIsProbedRarelyAndReturnsOnceThatIsVoided() {
         Spend rival = payer.signConflict(payment).spend();
         fixture.guarantors.subList(2, 5).forEach(guarantor -> guarantor.tryRecord(rival));
         fixture.setBehavior(Behavior.UNAVAILABLE, 0);
-
         assertThat(reverse(fixture.terminal).state()).isEqualTo(State.VOIDED);
-
-        // The release asks the unavailable operator for 3 s.
-        fixture.runBatches(4);
-
+        fixture.runBatches(100);
+        assertThat(fixture.getBalance(payer.key)).isZero();
+        assertThat(fixture.guarantors.getLast().requestedCount).isLessThan(150);
         assertThat(fixture.gateways)
                 .allMatch(node -> node.getStatus().get("completion_entries").equals(0));
+
+        fixture.submitOperation(new Operation.Reverse(rival), fixture.merchant, Outcome.VOIDED);
+        fixture.runBatches(3);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
     }
 
     /** Two lying operators make an honest spend look like a raced one while a third is down. */
@@ -332,7 +335,7 @@ class GatewayReversalTest {
     }
 
     @Test
-    void anonymousCompletionsStopAtABacklogAndReversalsDoNot() {
+    void failedAnonymousCompletionsLeaveNoBacklog() {
         Payer owner = fixture.createPayer();
         fixture.setBehavior(Behavior.UNAVAILABLE, 0, 1, 2);
         SettlementOutcome outcome = null;
@@ -344,8 +347,7 @@ class GatewayReversalTest {
         }
 
         assertThat(outcome.refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
-        assertThat((int) fixture.gateways[1].getStatus().get("completion_entries"))
-                .isBetween(128, 200);
+        assertThat(fixture.gateways[1].getStatus()).containsEntry("completion_entries", 0);
         assertThat(fixture.reversePayment(1, new ReversalRequest(fixture.terminal, payment))
                         .state())
                 .isEqualTo(State.VOIDED);

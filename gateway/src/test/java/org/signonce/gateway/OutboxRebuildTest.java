@@ -39,9 +39,7 @@ class OutboxRebuildTest {
             fixture.awaitReady();
         }
         assertThat(fixture.gateways)
-                .allSatisfy(gateway -> assertThat(gateway.getStatus())
-                        .containsEntry("outbox_entries", 1)
-                        .containsEntry("completion_entries", 1));
+                .allSatisfy(gateway -> assertThat(gateway.getStatus()).containsEntry("outbox_entries", 1));
         fixture.startLedger();
         fixture.setBehavior(Behavior.HONEST, 0, 1, 2);
         fixture.runBatches(5);

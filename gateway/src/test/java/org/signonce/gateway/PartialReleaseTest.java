@@ -2,7 +2,6 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -169,11 +168,7 @@ class PartialReleaseTest {
         fixture.setBehavior(ScriptedGuarantor.Behavior.HONEST, 2, 3, 4);
         fixture.runBatches(20);
 
-        long balance = fixture.getBalance(payer.key);
-        assertThat(balance).isGreaterThanOrEqualTo(8 * PRICE);
-        expectFailure(
-                "a gateway whose outbox is half full leaves contested reversals beyond 8 per owner to their wallets",
-                () -> assertThat(balance).isEqualTo(128 * PRICE));
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(128 * PRICE);
     }
 
     private void reverseContestedTapsWithLittleSpace(int tapCount) {

@@ -63,7 +63,10 @@ class ReversalBacklogTest {
         assertThat(fixture.getBalance(payer.key)).isEqualTo(payments.size());
         assertThat(finalOutcomes).hasSameSizeAs(payments).allMatch(SettlementOutcome::isReversed);
         assertThat(callCountsByMethod).containsEntry(LedgerMethods.SUBMIT_OPERATIONS, submissionCount);
-        assertThat(fixture.guarantors.getFirst().requestedCount - voteCount).isEqualTo(payments.size());
+        // One round returns the coins. If another gateway has run it, the one with the requests needs its own for the
+        // marks.
+        assertThat(fixture.guarantors.getFirst().requestedCount - voteCount)
+                .isBetween(payments.size(), 2 * payments.size());
     }
 
     @Test

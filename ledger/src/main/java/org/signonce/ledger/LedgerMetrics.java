@@ -34,6 +34,10 @@ final class LedgerMetrics {
                     "Reclaims that wait for a fallback time",
                     fromStatus(PartitionStatus::queuedReclaimCount)),
             new Gauge(
+                    "unreturned_spends",
+                    "Voided spends that wait for a gateway to return their coins",
+                    partition -> partition.getView().countVoidedSpends()),
+            new Gauge(
                     "evidence",
                     "Pieces of evidence in the feed",
                     partition -> partition.getView().getEvidenceFeed().getSize()),

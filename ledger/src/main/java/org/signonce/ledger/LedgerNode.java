@@ -25,6 +25,7 @@ import org.signonce.ledger.service.MirrorConflictService;
 import org.signonce.ledger.service.Partition;
 import org.signonce.ledger.service.PartitionFacts;
 import org.signonce.ledger.service.QueryService;
+import org.signonce.ledger.service.ReturnService;
 import org.signonce.ledger.service.SpendFeedService;
 import org.signonce.ledger.service.SubmissionQueue;
 import org.signonce.ledger.service.SubmissionService;
@@ -157,6 +158,8 @@ public final class LedgerNode implements Node {
         queries.register();
         new SpendFeedService(environment, started).register();
         new ConflictService(environment, started).register();
+        ReturnService returns = new ReturnService(environment, started);
+        returns.register();
         LockAdvancer advancer = new LockAdvancer(environment, started);
         advancer.register();
         NetworkParameters parameters = routing.directory().parameters();
@@ -173,6 +176,7 @@ public final class LedgerNode implements Node {
         LedgerMetrics.registerGauges(environment.getMetrics(), started, submissions);
         started.recover(() -> {
             facts.start(environment, started);
+            returns.start();
             queries.startIndexing();
             advancer.sendAdvances();
             if (partitionIndex == LedgerRouting.COORDINATOR_PARTITION) {

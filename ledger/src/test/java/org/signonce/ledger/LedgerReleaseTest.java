@@ -1,12 +1,12 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,7 +44,13 @@ class LedgerReleaseTest {
     private final SigningKey merchant = ledger.keys.createKey();
     private final SignedSpend first = ledger.createSpend(lock, 0, 100, merchant);
     private final SignedSpend second = ledger.createSpend(lock, 0, 100, merchant);
+    private final SigningKey acquirer = ledger.keys.createKey();
     private final List<Statement> denials = signStatements(Statement.RELEASED, 0, 1, 2, 3, 4);
+
+    @BeforeEach
+    void registerAcquirer() {
+        ledger.apply(new Operation.RegisterReversalKey(acquirer.getPublicKey()), merchant);
+    }
 
     @Test
     void returnsSplitCoinsOnceBothSpendsAreVoided() {
@@ -65,7 +71,7 @@ class LedgerReleaseTest {
     void releasedTapHasOneReturnedEvent(boolean isVoidedFirst, boolean isNamed) {
         List<Statement> statements = isNamed ? signStatements(first.id(), 0, 1, 2, 3, 4) : denials;
         if (isVoidedFirst) {
-            voidSpend(first, merchant);
+            voidTap(first);
         } else {
             submitRelease(statements);
         }
@@ -76,7 +82,7 @@ class LedgerReleaseTest {
             if (isVoidedFirst) {
                 submitRelease(statements);
             } else {
-                voidSpend(first, merchant);
+                voidTap(first);
             }
             assertThat(listReturnedSpends()).containsExactly(first.spend());
         }
@@ -99,7 +105,7 @@ class LedgerReleaseTest {
         List<SignedSpend> taps = IntStream.range(0, 100)
                 .mapToObj(offset -> ledger.createSpend(lock, offset, 1, merchant))
                 .toList();
-        taps.forEach(tap -> voidSpend(tap, merchant));
+        taps.forEach(tap -> voidTap(tap));
         ledger.restartAll();
 
         if (isReleasedTogether) {
@@ -113,37 +119,45 @@ class LedgerReleaseTest {
                         taps.stream().map(SignedSpend::spend).toList());
     }
 
-    @Test
-    void reversalOfASpendThatItsOwnerHasNotSignedRevealsNoRelease() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reversalOfASpendThatItsOwnerHasNotSignedRevealsNoRelease(boolean isReleasedFirst) {
+        SignedSpend forged = ledger.createSpend(lock, 10, 1, merchant).spend().sign(merchant);
+        if (isReleasedFirst) {
+            submitRelease(denials);
+        }
+
+        assertThat(voidTap(forged)).isEqualTo(Outcome.INVALID_SIGNATURE);
+        assertThat(voidSpend(forged, merchant)).isEqualTo(Outcome.VOIDED);
+        assertThat(voidSpend(forged, acquirer)).isEqualTo(Outcome.VOIDED);
         submitRelease(denials);
-        Spend unsigned = ledger.createSpend(lock, 10, 1, merchant).spend();
 
-        voidSpend(unsigned.sign(merchant), merchant);
+        assertThat(listReturnedSpends()).isEmpty();
+    }
 
-        List<Spend> returned = listReturnedSpends();
-        expectFailure(
-                "a payee learns from a returned event whether coins of a lock that it knows were released",
-                () -> assertThat(returned).isEmpty());
+    @Test
+    void tapThatAnOperatorNamesHasAReturnedEventWithoutItsSignature() {
+        voidSpend(first, merchant);
+
+        submitRelease(signStatements(first.id(), 0, 1, 2, 3, 4));
+
+        assertThat(listReturnedSpends()).containsExactly(first.spend());
     }
 
     @Test
     void tapBehindManyLaterTapsOfItsCoinsHasAReturnedEvent() {
-        voidSpend(first, merchant);
-        IntStream.range(0, 32).forEach(_ -> voidSpend(ledger.createSpend(lock, 0, 100, merchant), merchant));
+        voidTap(first);
+        IntStream.range(0, 32).forEach(_ -> voidTap(ledger.createSpend(lock, 0, 100, merchant)));
 
         submitRelease(denials);
 
-        List<Spend> returned = listReturnedSpends();
-        assertThat(returned).hasSizeGreaterThanOrEqualTo(32);
-        expectFailure(
-                "the search for taps that no statement names is bounded",
-                () -> assertThat(returned).contains(first.spend()));
+        assertThat(listReturnedSpends()).hasSize(33).contains(first.spend());
     }
 
     @Test
     void tapWithAnUnreleasedCoinHasNoReturnedEvent() {
-        voidSpend(ledger.createSpend(lock, 60, 41, merchant), merchant);
-        voidSpend(first, merchant);
+        voidTap(ledger.createSpend(lock, 60, 41, merchant));
+        voidTap(first);
         ledger.submit(ledger.certify(ledger.createSpend(lock, 40, 20, merchant)));
 
         submitRelease(denials);
@@ -328,6 +342,10 @@ class LedgerReleaseTest {
     private SignedSpend createSpendToLock(PublicKey owner) {
         return ledger.createSpend(
                 lock.ownerKey(), new Payee.NewLock(ledger.createTerms(owner, 500)), lock.range(0, 100));
+    }
+
+    private Outcome voidTap(SignedSpend spend) {
+        return ledger.submit(new Operation.ReverseSigned(spend), acquirer).outcome();
     }
 
     private Outcome voidSpend(SignedSpend spend, SigningKey signerKey) {

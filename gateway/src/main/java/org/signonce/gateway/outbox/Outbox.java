@@ -94,9 +94,7 @@ public final class Outbox {
         this.store = new OutboxStore(
                 environment, networkId, log, indexCapacity, this::handleIndexedEntry, this::handleDamage);
         this.discards = new DiscardLog(environment.getStorage(), networkId, "discarded-" + kind.getLogName());
-        // One completion entry may wait for operators indefinitely, so it must not fill the outbox alone.
-        int minRecordCount = kind == OutboxKind.COMPLETIONS ? 2 : 1;
-        this.capacity = new OutboxCapacity(environment, store, config.maxOutboxBytes(), minRecordCount);
+        this.capacity = new OutboxCapacity(environment, store, config.maxOutboxBytes(), 1);
         this.replicator = new OutboxReplicator(environment, kind, sitesByPeer);
         this.takeoverDelayMillis = config.takeoverDelayMillis();
         this.incarnation = environment.getRandom().nextLong();
@@ -382,12 +380,6 @@ public final class Outbox {
 
     private void handleHeartbeat(Heartbeat heartbeat, Responder<Empty> responder) {
         replica.handleHeartbeat(heartbeat);
-        // Both holders of a completion may be cut off from the guarantors. Certificates have relays instead.
-        if (kind == OutboxKind.COMPLETIONS
-                && heartbeat.isStalled()
-                && !getProcessor().isStalled()) {
-            rebuilder.copyNewRecords();
-        }
         if (isCopyingPaymentIds()) {
             responder.fail(ErrorCode.UNAVAILABLE, COPYING_MESSAGE);
         } else if (capacity.hasCapacity()) {
@@ -420,10 +412,6 @@ public final class Outbox {
         store.writeCheckpoint();
         store.loadSpilledRecords();
         rebuilder.repeatCopiesAfterDamage();
-        // The age of the certificates' backlog is that of the first record, so they keep their order.
-        if (kind == OutboxKind.COMPLETIONS && !store.isWriteQueueFull()) {
-            store.compactLog(capacity.getCompactionThresholdBytes());
-        }
         capacity.refreshFreeBytes();
         environment.schedule(HEARTBEAT_INTERVAL, this::runPeriodicTasks);
     }

@@ -8,9 +8,7 @@ import org.signonce.protocol.rpc.Method;
 /** The outboxes of a gateway. Each has its own log, so that long-lived work in one does not retain the other's. */
 public enum OutboxKind {
     /** Certificate bundles that await the ledger's receipt. The route is the ledger partition. */
-    CERTIFICATES("certificates", 410, 419, 1 << 16),
-    /** Reversed payments that await a quorum. The route is the committee ID. The index holds all that a group admits. */
-    COMPLETIONS("completions", 412, 420, 1 << 20);
+    CERTIFICATES("certificates", 410, 419, 1 << 16);
 
     private final String logName;
     private final int firstMethodId;

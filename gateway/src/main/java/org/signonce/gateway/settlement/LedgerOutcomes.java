@@ -12,8 +12,8 @@ import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.runtime.rpc.CallResult;
 
 /** Translates the ledger's answers into those of the gateway. */
-final class LedgerOutcomes {
-    static final SettlementOutcome UNAVAILABLE = SettlementOutcome.ofRefusal(RefusalCode.UNAVAILABLE);
+public final class LedgerOutcomes {
+    public static final SettlementOutcome UNAVAILABLE = SettlementOutcome.ofRefusal(RefusalCode.UNAVAILABLE);
 
     private LedgerOutcomes() {}
 
@@ -21,7 +21,7 @@ final class LedgerOutcomes {
      * Translates the decision on a reversal or a refund. A decision does not tell whether the payee has the funds, so a
      * refund is {@code REFUND_OWED} until {@link #addAmounts} shows otherwise.
      */
-    static SettlementOutcome fromDecision(Decision decision) {
+    public static SettlementOutcome fromDecision(Decision decision) {
         return switch (decision.outcome()) {
             case VOIDED -> SettlementOutcome.ofState(SettlementOutcome.State.VOIDED);
             case REFUND_DUE -> SettlementOutcome.ofState(SettlementOutcome.State.REFUND_DUE);
@@ -56,14 +56,14 @@ final class LedgerOutcomes {
     }
 
     /** Translates each of the {@code count} answers of one call. */
-    static <R> List<SettlementOutcome> translateResult(
+    public static <R> List<SettlementOutcome> translateResult(
             CallResult<List<R>> result, int count, Function<R, SettlementOutcome> translator) {
         return result instanceof CallResult.Success<List<R>>(List<R> answers)
                 ? answers.stream().map(translator).toList()
                 : Collections.nCopies(count, UNAVAILABLE);
     }
 
-    static SettlementOutcome fromDetails(SpendDetails details) {
+    public static SettlementOutcome fromDetails(SpendDetails details) {
         SpendDetails.Refunds refunds = details.refunds();
         return new SettlementOutcome(
                 getState(details.status()),
@@ -74,13 +74,13 @@ final class LedgerOutcomes {
     }
 
     /** Returns whether {@code outcome}, a result of {@link #fromDecision}, orders the payee to pay back. */
-    static boolean ordersRepayment(SettlementOutcome outcome) {
+    public static boolean ordersRepayment(SettlementOutcome outcome) {
         return outcome.state() == SettlementOutcome.State.REFUND_DUE
                 || outcome.state() == SettlementOutcome.State.REFUND_OWED;
     }
 
     /** Combines a decision that {@link #ordersRepayment}, or is {@code NOT_SETTLED}, with the result of a later status query. */
-    static SettlementOutcome addAmounts(SettlementOutcome decided, SettlementOutcome status) {
+    public static SettlementOutcome addAmounts(SettlementOutcome decided, SettlementOutcome status) {
         if (status.refusal() != null) {
             return status;
         }

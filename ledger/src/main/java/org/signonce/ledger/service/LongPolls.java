@@ -1,5 +1,6 @@
 package org.signonce.ledger.service;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,7 +15,7 @@ import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Responder;
 
-/** Requests that wait until a counter reaches a threshold, or for {@link LedgerMethods#MAX_POLL_DURATION}. */
+/** Requests that wait until a counter reaches a threshold, by default for at most {@link LedgerMethods#MAX_POLL_DURATION}. */
 final class LongPolls {
     private static final int MAX_POLLS = 1 << 15;
     private static final int MAX_POLLS_PER_CONNECTION = 256;
@@ -25,12 +26,18 @@ final class LongPolls {
 
     private final Environment environment;
     private final LongSupplier counter;
+    private final Duration maxDuration;
     private final TreeMap<Key, Poll> polls =
             new TreeMap<>(Comparator.comparingLong(Key::threshold).thenComparingLong(Key::sequence));
     private final Map<Long, TreeSet<Key>> keysByConnection = new HashMap<>();
     private long nextSequence;
 
     LongPolls(Environment environment, LongSupplier counter) {
+        this(environment, counter, LedgerMethods.MAX_POLL_DURATION);
+    }
+
+    LongPolls(Environment environment, LongSupplier counter, Duration maxDuration) {
+        this.maxDuration = maxDuration;
         this.environment = environment;
         this.counter = counter;
     }
@@ -42,13 +49,7 @@ final class LongPolls {
             return;
         }
         Key key = new Key(threshold, nextSequence++);
-        polls.put(
-                key,
-                new Poll(
-                        connectionId,
-                        responder,
-                        onWake,
-                        environment.schedule(LedgerMethods.MAX_POLL_DURATION, () -> wake(key))));
+        polls.put(key, new Poll(connectionId, responder, onWake, environment.schedule(maxDuration, () -> wake(key))));
         TreeSet<Key> keys = keysByConnection.computeIfAbsent(connectionId, _ -> new TreeSet<>(polls.comparator()));
         keys.add(key);
         if (keys.size() > MAX_POLLS_PER_CONNECTION || polls.size() > MAX_POLLS) {

@@ -13,10 +13,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DiskSpace;
 import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.ReleasedTaps;
 import org.signonce.ledger.store.ReadSet;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.Decision;
@@ -51,8 +51,6 @@ public final class SubmissionService {
 
     /** A group closes early at this size, about 2,000 certificates, which bounds the time that one worker needs. */
     private static final int GROUP_BYTES = 400_000;
-
-    private static final int MAX_TAPS_PER_COMMAND = 256;
 
     /**
      * @param isFromAcquirer whether the caller authenticated as an organization that runs gateways
@@ -376,10 +374,9 @@ public final class SubmissionService {
             case null -> callback.accept(new CallResult.Success<>(List.of()));
             case Command submitted
             when partition.getState().awaitsRules(submitted) ->
-                callback.accept(
-                        new CallResult.Failure<>(
-                                ErrorCode.UNAVAILABLE,
-                                "this needs ledger rules version 3, which starts a few batches after every primary is upgraded"));
+                callback.accept(new CallResult.Failure<>(
+                        ErrorCode.UNAVAILABLE,
+                        "this needs newer ledger rules, which start a few batches after every primary is upgraded"));
             // If history is unavailable, a gateway's certificates hold up the batch, so that no reclaim overtakes them.
             case Command.SettleCertificates certificates
             when submission.isFromAcquirer() ->
@@ -392,28 +389,31 @@ public final class SubmissionService {
                         run.operations(), submission.bytes().length, submission.isFromAcquirer());
                 if (refusal == null) {
                     operationService.runOperations(
-                            run, submission.isFromAcquirer(), readSet, recordReturnsBefore(command, readSet, callback));
+                            run,
+                            submission.isFromAcquirer(),
+                            readSet,
+                            recordReturnsBefore(submission, command, readSet, callback));
                 } else {
                     callback.accept(new CallResult.Failure<>(ErrorCode.UNAVAILABLE, refusal));
                 }
             }
             case Command.ReleaseCoins _ ->
-                partition.loadAndExecute(command, readSet, recordReturnsBefore(command, readSet, callback));
+                partition.loadAndExecute(command, readSet, recordReturnsBefore(submission, command, readSet, callback));
             default -> partition.loadAndExecute(command, readSet, callback);
         }
     }
 
     /** A crash between the two commands sends no receipt, so the submission is repeated. */
     private Consumer<CallResult<List<Decision>>> recordReturnsBefore(
-            Command command, ReadSet readSet, Consumer<CallResult<List<Decision>>> callback) {
+            Submission submission, Command command, ReadSet readSet, Consumer<CallResult<List<Decision>>> callback) {
         return CallResult.forwardFailure(
                 callback,
                 decisions -> partition.compute(
                         readSet,
                         () -> {
-                            partition.getState().getReleasedTaps().listUnrecorded(command).stream()
-                                    .gather(Gatherers.windowFixed(MAX_TAPS_PER_COMMAND))
-                                    .forEach(taps -> partition.execute(new Command.RecordReturns(taps)));
+                            ReleasedTaps taps = partition.getState().getReleasedTaps();
+                            taps.listFinishingCommands(taps.listAffectedSpends(command, submission.isFromAcquirer()))
+                                    .forEach(partition::execute);
                             return decisions;
                         },
                         callback));

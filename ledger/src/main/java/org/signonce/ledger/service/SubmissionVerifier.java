@@ -117,10 +117,20 @@ final class SubmissionVerifier {
         List<SignedOperation> operations = SignedOperation.LIST_CODEC.decode(networkId, submission);
         SignatureBatch signatures = new SignatureBatch();
         operations.forEach(signed -> signatures.add(signed.signer(), signed.id(), signed.signature()));
+        List<Integer> reversalIndexes = new ArrayList<>();
+        for (int index = 0; index < operations.size(); index++) {
+            if (operations.get(index).operation() instanceof Operation.ReverseSigned(SignedSpend spend)) {
+                signatures.add(spend.spend().owner(), spend.id(), spend.signature());
+                reversalIndexes.add(index);
+            }
+        }
         boolean[] valid = signatures.verify();
-        @Nullable Outcome[] refusals = new Outcome[valid.length];
+        for (int index = 0; index < reversalIndexes.size(); index++) {
+            valid[reversalIndexes.get(index)] &= valid[operations.size() + index];
+        }
+        @Nullable Outcome[] refusals = new Outcome[operations.size()];
         List<SignedOperation> accepted = new ArrayList<>();
-        for (int index = 0; index < valid.length; index++) {
+        for (int index = 0; index < refusals.length; index++) {
             if (routing.getOperationPartition(operations.get(index)) != partition) {
                 refusals[index] = Outcome.WRONG_PARTITION;
             } else if (!valid[index]) {
@@ -192,7 +202,7 @@ final class SubmissionVerifier {
                     Operation.Reclaim _,
                     Operation.CollectReturns _,
                     Operation.MoveReturns _,
-                    Operation.Reverse _,
+                    Operation.Reversal _,
                     Operation.Refund _,
                     Operation.AddNote _,
                     Operation.PostBond _,

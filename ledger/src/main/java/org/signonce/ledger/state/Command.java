@@ -49,6 +49,7 @@ public sealed interface Command extends Encodable {
             case RecordRefusals.TAG -> new RecordRefusals(SnapshotParts.readAll(reader, Refusal::readFrom));
             case VoidOversizedSpend.TAG -> new VoidOversizedSpend(Spend.readFrom(reader));
             case RecordReturns.TAG -> new RecordReturns(SnapshotParts.readAll(reader, Spend::readFrom));
+            case UnlistSpends.TAG -> new UnlistSpends(SnapshotParts.readAll(reader, Hash::readFrom));
             case RunReclaims.TAG -> new RunReclaims();
             case CloseBatch.TAG -> new CloseBatch(reader.readVarint(), reader.readVarint());
             case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
@@ -408,13 +409,23 @@ public sealed interface Command extends Encodable {
         }
     }
 
-    /** Adds a {@code returned} event for each of the {@link ReleasedTaps}. */
+    /** Adds a {@code returned} event for each of the {@link ReleasedTaps}, and unlists it. */
     record RecordReturns(List<Spend> taps) implements Control {
         private static final int TAG = 34;
 
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeList(taps);
+        }
+    }
+
+    /** Removes {@link VoidedSpends} whose coins another spend or the fallback time has taken. */
+    record UnlistSpends(List<Hash> spendIds) implements Control {
+        private static final int TAG = 36;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).writeList(spendIds);
         }
     }
 

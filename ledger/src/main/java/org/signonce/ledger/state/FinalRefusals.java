@@ -97,7 +97,8 @@ public final class FinalRefusals {
             case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _, Operation.MoveReturns _ ->
                 List.of();
             // Their senders repeat these until the lock or the reversal key has reached this partition.
-            case Operation.Reclaim _, Operation.CollectReturns _, Operation.Reverse _, Operation.AddNote _ -> List.of();
+            case Operation.Reclaim _, Operation.CollectReturns _, Operation.Reversal _, Operation.AddNote _ ->
+                List.of();
         };
     }
 

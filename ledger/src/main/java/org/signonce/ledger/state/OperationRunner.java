@@ -79,6 +79,7 @@ final class OperationRunner {
                 runIdempotent(signed, () -> batch.decide(collectReturns(signer, collection)));
             // The spend's annotation has the first decision.
             case Operation.Reverse reverse -> reversals.reverse(signer, reverse.spend());
+            case Operation.ReverseSigned reverse -> reversals.reverseSigned(signer, reverse.signedSpend());
             // A refused debit is recorded, or anyone could replay it once the account has the funds.
             case Operation.Transfer transfer ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> transfer(signed, transfer));

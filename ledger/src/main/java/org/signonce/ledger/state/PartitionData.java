@@ -31,6 +31,7 @@ record PartitionData(
         Acquirers acquirers,
         CertifiedLocks certifiedLocks,
         ReturnBalances returns,
+        VoidedSpends voidedSpends,
         List<PublicKey> fundedOwners) {
     /** Indexes in {@link #getTables}. */
     static final int LOCK_DEFINITIONS_TABLE = 2;
@@ -71,6 +72,7 @@ record PartitionData(
                 acquirers,
                 new CertifiedLocks(setup, batch, locks, historyIndex),
                 new ReturnBalances(batch, setup.hashSeed(), fundedOwners::add),
+                new VoidedSpends(networkId, history, acquirers, VoidedSpends.MAX_ENTRIES),
                 fundedOwners);
     }
 

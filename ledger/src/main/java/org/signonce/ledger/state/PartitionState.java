@@ -92,6 +92,10 @@ public final class PartitionState {
         return new ReleasedTaps(data);
     }
 
+    public VoidedSpends getVoidedSpends() {
+        return data.voidedSpends();
+    }
+
     /** See {@link UnfundedOperations}. */
     public List<SignedOperation> listUnfunded(List<SignedOperation> operations) {
         return new UnfundedOperations(data, parameters.issuerKey(), operationRunner.getIssuableAmount())
@@ -111,10 +115,13 @@ public final class PartitionState {
     }
 
     /**
-     * Returns whether {@code operation} has to wait for rules version 3. Partition 0 applies their changes of an acquirer at
+     * Returns whether {@code operation} has to wait for newer rules. Under version 3, partition 0 applies changes of an acquirer at
      * once, so those wait until the registrations of the last earlier batch are applied.
      */
     public boolean awaitsRules(Operation operation) {
+        if (operation instanceof Operation.ReverseSigned) {
+            return !data.batch().isVersion5();
+        }
         boolean isActive = data.rules().isVersion3(getCreditedHeight() + 1);
         if (operation instanceof Operation.RegisterReversalKey || operation instanceof Operation.RevokeReversalKey) {
             return !isActive && data.batch().isVersion3();
@@ -130,7 +137,7 @@ public final class PartitionState {
                                 && !committee.fitsNarrowFormat()));
     }
 
-    /** Returns whether a submitted {@code command} has to wait for rules version 3. */
+    /** Returns whether a submitted {@code command} has to wait for newer rules. */
     public boolean awaitsRules(Command command) {
         if (command instanceof Command.RunOperations(List<SignedOperation> operations)) {
             return operations.stream().anyMatch(signed -> awaitsRules(signed.operation()));
@@ -259,6 +266,7 @@ public final class PartitionState {
         // Until version 5 is scheduled, release 0.4.0 can read the snapshot.
         if (data.rules().getFirstHeight(5) != 0) {
             writer.write(new Command.ScheduleRules(5, data.rules().getFirstHeight(5)));
+            data.voidedSpends().save(writer);
         }
     }
 
@@ -281,6 +289,7 @@ public final class PartitionState {
         }
         if (reader.getRemaining() > 0) {
             data.rules().scheduleVersion((Command.ScheduleRules) Command.CODEC.read(reader));
+            data.voidedSpends().restore(reader);
         }
     }
 
@@ -290,6 +299,7 @@ public final class PartitionState {
             case Command.RecordRefusals record ->
                 refusals.recordRefusals(record, data.batch().getHeight());
             case Command.RecordReturns(List<Spend> taps) -> getReleasedTaps().recordReturns(taps);
+            case Command.UnlistSpends(List<Hash> spendIds) -> spendIds.forEach(data.voidedSpends()::removeSpend);
             case Command.RunReclaims _ -> data.reclaims().runStep();
             case Command.CloseBatch close -> closeBatch(close);
             case Command.ApplyCredits page -> applyCredits(page, logPosition);

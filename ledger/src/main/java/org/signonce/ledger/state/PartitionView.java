@@ -85,6 +85,10 @@ public final class PartitionView {
                 data.locks().getQueuedReclaimCount());
     }
 
+    public int countVoidedSpends() {
+        return data.voidedSpends().listEntries().size();
+    }
+
     public long getLiveLockCount() {
         return data.locks().getLiveCount();
     }

@@ -65,13 +65,13 @@ final class Prefetcher {
     }
 
     private void prefetchOperation(SignedOperation signed) {
-        if (!(signed.operation() instanceof Operation.Reverse)) {
+        if (!(signed.operation() instanceof Operation.Reversal)) {
             index.prefetch(HistoryIndex.Kind.OPERATION, signed.id());
         }
         switch (signed.operation()) {
             case Operation.Reclaim reclaim -> data.locks().find(reclaim.lockId());
             case Operation.CollectReturns collection -> data.locks().find(collection.lockId());
-            case Operation.Reverse reverse -> prefetchDecisions(reverse.spend());
+            case Operation.Reversal reverse -> prefetchDecisions(reverse.spend());
             case Operation.AddNote note -> new Notes(networkId, data).prefetchNote(note);
             default -> {}
         }

@@ -1,86 +1,95 @@
 package org.signonce.ledger.state;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Input;
-import org.signonce.protocol.IntervalSet;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.SignedOperation;
-import org.signonce.protocol.codec.ByteReader;
-import org.signonce.protocol.codec.ByteWriter;
-import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 
 /**
- * Links releases, which name only coins, to the voided taps of those coins, so that such a tap has a {@code returned} event although
- * it has no certificate. All of this is in the history only, and affects no batch.
+ * Finds the voided spends whose coins were consumed without their own certificate. Such a spend leaves the {@link VoidedSpends}, and a
+ * tap whose coins were all released gets a {@code returned} event. None of this affects a batch.
+ *
+ * <p>The event reveals a release, so it needs proof that the owner signed the tap: the signature itself, an operator's statement that
+ * names the tap, or a gateway as the sender of its reversal.
  */
 public final class ReleasedTaps {
-    /** A tap that no statement names is first looked for among this many of its lock's newest voided taps. */
-    private static final int NEWEST_TAP_COUNT = 32;
+    /** Bounds the work that follows one release. Further spends of its lock are checked when a gateway takes them. */
+    private static final int MAX_SPENDS_PER_RELEASE = 1024;
 
-    /** Bounds the older taps that one submission reads, because that delays the partition's other submissions. */
-    private static final int MAX_SEARCHED_TAPS = 8192;
-
-    private static final int MAX_RELEASES_PER_INPUT = 256;
-
-    private record VoidedInput(Hash spendId, Input input) implements Encodable {
-        static VoidedInput readFrom(ByteReader reader) {
-            return new VoidedInput(Hash.readFrom(reader), Input.readFrom(reader));
-        }
-
-        @Override
-        public void writeTo(ByteWriter writer) {
-            writer.write(spendId).write(input);
-        }
-    }
+    private static final int MAX_SPENDS_PER_COMMAND = 256;
 
     private final HistoryIndex index;
     private final SpendRecords spends;
+    private final VoidedSpends voidedSpends;
     private final OpenBatch batch;
 
     ReleasedTaps(PartitionData data) {
         index = data.historyIndex();
         spends = data.spends();
+        voidedSpends = data.voidedSpends();
         batch = data.batch();
     }
 
-    /** Returns the voided taps that the applied {@code command} concerns, whose coins are all released, and that have no event yet. */
-    public List<Spend> listUnrecorded(Command command) {
+    /** Returns the voided spends with a proven signature that the applied {@code command} may have finished. */
+    public Set<Hash> listAffectedSpends(Command command, boolean isFromAcquirer) {
         Set<Hash> spendIds = new LinkedHashSet<>();
         if (command instanceof Command.RunOperations(List<SignedOperation> operations)) {
             for (SignedOperation signed : operations) {
-                if (signed.operation() instanceof Operation.Reverse(Spend spend)) {
-                    spendIds.add(spend.id());
+                if (signed.operation() instanceof Operation.Reversal reversal
+                        && (isFromAcquirer || reversal instanceof Operation.ReverseSigned)) {
+                    spendIds.add(reversal.spend().id());
                 }
             }
         } else if (command instanceof Command.ReleaseCoins(List<CoinRelease> releases)) {
-            releases.forEach(release -> spendIds.addAll(Releases.listNamedIds(release)));
-            Map<Hash, List<Input>> rangesByLock = releases.stream()
-                    .map(CoinRelease::getRange)
-                    .collect(Collectors.groupingBy(Input::lockId, LinkedHashMap::new, Collectors.toList()));
-            DataNotLoaded.forEach(
-                    rangesByLock.values(),
-                    ranges -> addCandidates(ranges, MAX_SEARCHED_TAPS / rangesByLock.size(), spendIds));
+            for (CoinRelease release : releases) {
+                spendIds.addAll(Releases.listNamedIds(release));
+                spendIds.addAll(voidedSpends.listOverlaps(release.getRange(), MAX_SPENDS_PER_RELEASE));
+            }
         }
-        List<Spend> taps = new ArrayList<>();
+        return spendIds;
+    }
+
+    /** Returns the commands that add the missing events of {@code spendIds}, and unlist those for which no gateway can do more. */
+    public List<Command> listFinishingCommands(Collection<Hash> spendIds) {
+        List<Spend> returnedTaps = new ArrayList<>();
+        List<Hash> finishedIds = new ArrayList<>();
         DataNotLoaded.forEach(spendIds, spendId -> {
-            Spend tap = index.find(HistoryIndex.Kind.VOIDED_TAP, spendId, Spend::readFrom);
-            if (tap != null && isReleased(tap) && !isRecorded(spendId)) {
-                taps.add(tap);
+            SignedSpend listed = voidedSpends.findSpend(spendId);
+            Spend spend = listed != null
+                    ? listed.spend()
+                    : index.find(HistoryIndex.Kind.VOIDED_TAP, spendId, Spend::readFrom);
+            List<LockEntry> inputLocks = new ArrayList<>();
+            if (spend == null || spends.resolveInputs(spend, inputLocks) != null || hasOpenCoins(spend, inputLocks)) {
+                return;
+            }
+            if (spend.isMerchantPayment() && isReleased(spend, inputLocks) && !isRecorded(spendId)) {
+                returnedTaps.add(spend);
+            } else if (listed != null) {
+                finishedIds.add(spendId);
             }
         });
-        return taps;
+        return Stream.<Command>concat(
+                        returnedTaps.stream()
+                                .gather(Gatherers.windowFixed(MAX_SPENDS_PER_COMMAND))
+                                .map(Command.RecordReturns::new),
+                        finishedIds.stream()
+                                .gather(Gatherers.windowFixed(MAX_SPENDS_PER_COMMAND))
+                                .map(Command.UnlistSpends::new))
+                .toList();
     }
 
     /** Returns whether {@code event} is the late certificate of a tap whose release has already been reported. */
@@ -93,58 +102,48 @@ public final class ReleasedTaps {
     /** Makes no lookup, so it may follow a change. */
     void addVoidedTap(Spend tap) {
         index.put(HistoryIndex.Kind.VOIDED_TAP, tap.id(), tap);
-        tap.inputs()
-                .forEach(input ->
-                        index.put(HistoryIndex.Kind.VOIDED_INPUT, input.lockId(), new VoidedInput(tap.id(), input)));
+        if (!batch.isVersion5()) {
+            // Nothing reads these, but a replay must write the history that release 0.4.0 wrote.
+            for (Input input : tap.inputs()) {
+                index.put(
+                        HistoryIndex.Kind.VOIDED_INPUT,
+                        input.lockId(),
+                        writer -> writer.write(tap.id()).write(input));
+            }
+        }
     }
 
     void recordReturns(List<Spend> taps) {
-        taps.forEach(tap -> index.put(HistoryIndex.Kind.RETURNED_TAP, tap.id(), _ -> {}));
+        for (Spend tap : taps) {
+            index.put(HistoryIndex.Kind.RETURNED_TAP, tap.id(), _ -> {});
+            voidedSpends.removeSpend(tap.id());
+        }
         batch.addReturnedTaps(taps);
-    }
-
-    /** Adds the voided taps that overlap {@code ranges}, which are in one lock. It reads at most {@code maxCount} of the lock's. */
-    private void addCandidates(List<Input> ranges, int maxCount, Set<Hash> spendIds) {
-        List<VoidedInput> inputs = listVoidedInputs(ranges.getFirst().lockId(), NEWEST_TAP_COUNT);
-        if (inputs.size() == NEWEST_TAP_COUNT && !coverRanges(inputs, ranges)) {
-            inputs = listVoidedInputs(ranges.getFirst().lockId(), maxCount);
-        }
-        inputs.stream()
-                .filter(voided -> ranges.stream().anyMatch(voided.input()::overlaps))
-                .forEach(voided -> spendIds.add(voided.spendId()));
-    }
-
-    private List<VoidedInput> listVoidedInputs(Hash lockId, int maxCount) {
-        return index.listValues(HistoryIndex.Kind.VOIDED_INPUT, lockId, maxCount, VoidedInput::readFrom);
-    }
-
-    private static boolean coverRanges(List<VoidedInput> inputs, List<Input> ranges) {
-        IntervalSet coins = IntervalSet.EMPTY;
-        for (VoidedInput voided : inputs) {
-            coins = coins.add(voided.input().offset(), voided.input().end());
-        }
-        IntervalSet voidedCoins = coins;
-        return ranges.stream().allMatch(range -> voidedCoins.contains(range.offset(), range.end()));
     }
 
     private boolean isRecorded(Hash spendId) {
         return index.find(HistoryIndex.Kind.RETURNED_TAP, spendId, reader -> reader) != null;
     }
 
+    /** Returns whether a coin of {@code spend} is unconsumed. After the fallback time, only its reclaim can consume it. */
+    private boolean hasOpenCoins(Spend spend, List<LockEntry> inputLocks) {
+        return IntStream.range(0, inputLocks.size()).anyMatch(inputIndex -> {
+            LockEntry lock = inputLocks.get(inputIndex);
+            return lock.isLive()
+                    && batch.getTimeMillis() <= lock.terms().fallbackTimeMillis()
+                    && !spends.findUnspentRanges(lock, spend.inputs().get(inputIndex))
+                            .isEmpty();
+        });
+    }
+
     /** Returns whether releases have consumed every coin of {@code spend}, and no certificate of it has an event. */
-    private boolean isReleased(Spend spend) {
-        List<LockEntry> inputLocks = new ArrayList<>();
-        if (spends.resolveInputs(spend, inputLocks) != null) {
-            return false;
-        }
+    private boolean isReleased(Spend spend, List<LockEntry> inputLocks) {
         for (int inputIndex = 0; inputIndex < inputLocks.size(); inputIndex++) {
             Input input = spend.inputs().get(inputIndex);
-            long releasedAmount =
-                    spends.findOverlaps(inputLocks.get(inputIndex), input, MAX_RELEASES_PER_INPUT).stream()
-                            .filter(SpendHistory.SpentRange::isReleased)
-                            .mapToLong(range ->
-                                    Math.min(range.end(), input.end()) - Math.max(range.offset(), input.offset()))
-                            .sum();
+            long releasedAmount = spends.findOverlaps(inputLocks.get(inputIndex), input, Integer.MAX_VALUE).stream()
+                    .filter(SpendHistory.SpentRange::isReleased)
+                    .mapToLong(range -> Math.min(range.end(), input.end()) - Math.max(range.offset(), input.offset()))
+                    .sum();
             if (releasedAmount < input.amount()) {
                 return false;
             }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.Payee;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
@@ -40,6 +41,7 @@ final class Reversals {
     private final BatchArchive archive;
     private final Rules rules;
     private final ReleasedTaps releasedTaps;
+    private final VoidedSpends voidedSpends;
 
     Reversals(NetworkId networkId, PartitionData data) {
         this.networkId = networkId;
@@ -52,6 +54,7 @@ final class Reversals {
         archive = data.archive();
         rules = data.rules();
         releasedTaps = new ReleasedTaps(data);
+        voidedSpends = data.voidedSpends();
     }
 
     static boolean isToOwnLock(Spend spend) {
@@ -97,6 +100,21 @@ final class Reversals {
             releasedTaps.addVoidedTap(spend);
         }
         return recordReversal(spend, annotation, paidAmount > 0 ? Outcome.REFUND_DUE : Outcome.VOIDED, refundAmount);
+    }
+
+    /** Like {@link #reverse}. The outcome is {@code LIMIT_EXCEEDED} if the spend is voided, but its merchant's list is full. */
+    Decision reverseSigned(PublicKey signer, SignedSpend signed) {
+        Spend spend = signed.spend();
+        List<LockEntry> inputLocks = new ArrayList<>();
+        boolean needsListing = signer.equals(acquirers.findKey(spend.payee().key()))
+                && spends.resolveInputs(spend, inputLocks) == null
+                && spends.findCertificateDecision(
+                                spend, inputLocks.getFirst(), spends.getAnnotation(spend, inputLocks.getFirst()))
+                        == null;
+        Decision decision = reverse(signer, spend);
+        return decision.outcome() == Outcome.VOIDED && needsListing && !voidedSpends.tryAddSpend(signed, signer)
+                ? batch.decide(Outcome.LIMIT_EXCEEDED)
+                : decision;
     }
 
     /** A certificate may have created the lock, so it makes the spend irreversible. */

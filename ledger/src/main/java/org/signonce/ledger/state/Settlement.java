@@ -32,6 +32,7 @@ final class Settlement {
     private final Claims claims;
     private final CertifiedLocks certifiedLocks;
     private final ReturnBalances returns;
+    private final VoidedSpends voidedSpends;
     private final RegistryReplica registry;
     private final EvidenceFeed evidenceFeed;
     private final OpenBatch batch;
@@ -45,6 +46,7 @@ final class Settlement {
         this.claims = data.claims();
         this.certifiedLocks = data.certifiedLocks();
         this.returns = data.returns();
+        this.voidedSpends = data.voidedSpends();
         this.registry = data.registry();
         this.evidenceFeed = data.evidenceFeed();
         this.batch = data.batch();
@@ -115,6 +117,9 @@ final class Settlement {
 
     private void addSpendEntry(Arrival arrival, Decision decision, byte[] outcomeIds) {
         certificateCount++;
+        if (decision.outcome() == Outcome.RETURNED || decision.outcome() == Outcome.CLAIM_VOIDED) {
+            voidedSpends.removeSpend(arrival.getSpend().id());
+        }
         outcomeIds[arrival.index()] = (byte) decision.outcome().getId();
         batch.addEntry(Entries.encodeSpend(decision.outcome(), arrival.getVoters(), arrival.getSpend()));
     }

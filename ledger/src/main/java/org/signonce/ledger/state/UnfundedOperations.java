@@ -52,6 +52,8 @@ record UnfundedOperations(PartitionData data, PublicKey issuerKey, long issuable
             case Operation.Reverse(Spend spend) ->
                 !signer.equals(spend.owner())
                         && !data.accountHistory().hasMovements(spend.payee().key());
+            case Operation.ReverseSigned reverse ->
+                !data.accountHistory().hasMovements(reverse.spend().payee().key());
             case Operation.RegisterReversalKey _, Operation.RotateReversalKey _ -> true;
             // A key's first revocation must never wait, and the registrations bound the number of those.
             case Operation.RevokeReversalKey _ ->

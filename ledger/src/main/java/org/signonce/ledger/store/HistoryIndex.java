@@ -83,13 +83,6 @@ public final class HistoryIndex {
         return find(kind, key.word0(), key::equals, valueReader);
     }
 
-    /** Returns the current value of {@code key} and those that it has replaced, newest first. */
-    public <T> List<T> listValues(Kind kind, Hash key, int maxCount, Function<ByteReader, T> valueReader) {
-        return findValues(kind, key.word0(), key::equals, maxCount).stream()
-                .map(valueReader)
-                .toList();
-    }
-
     /** Returns the value of the first of {@code keys} that has one. */
     public <T> @Nullable T findFirst(Kind kind, List<Hash> keys, Function<ByteReader, T> valueReader) {
         for (Hash key : keys) {

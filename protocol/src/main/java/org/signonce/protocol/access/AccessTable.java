@@ -30,10 +30,12 @@ import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.api.ledger.RelayMethods;
+import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
 import org.signonce.protocol.api.ledger.TransferQuery;
+import org.signonce.protocol.api.ledger.VoidedSpendQuery;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -75,6 +77,8 @@ public final class AccessTable {
             "owner, its acquirer",
             (principal, query) -> query.payee() != null
                     && (principal.holdsKey(query.payee()) || principal.isAcquirerOf(query.payee())));
+    private static final Audience<VoidedSpendQuery> REVERSAL_KEY_HOLDER =
+            new Audience<>("its acquirer", (principal, query) -> principal.holdsKey(query.reversalKey()));
     private static final Audience<List<LockReference>> LOCK_OPERATOR =
             new Audience<>("its operator", AccessTable::servesLocks);
     private static final Audience<List<Spend>> SPEND_PARTY = new Audience<>(
@@ -157,6 +161,7 @@ public final class AccessTable {
                     restrictToAccount(LedgerMethods.GET_CLAIM_TOTALS, account -> account),
                     restrict(LedgerMethods.PROVE_REVERSALS, List.of(SPEND_PARTY, ACQUIRER, AUDITOR)),
                     restrictToHolder(LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, ReversalKeyQuery::reversalKey),
+                    define(ReturnMethods.TAKE_VOIDED_SPENDS, Kind.PRIVILEGED, REVERSAL_KEY_HOLDER),
                     define(LedgerMethods.GET_ACQUIRER, Kind.OPEN, ANYONE),
                     restrict(LedgerMethods.GET_EARLY_REVERSALS, List.of(ACQUIRER, AUDITOR)),
                     restrict(LedgerMethods.GET_CLOSED_LOCK_NUMBERS, List.of(LOCK_OPERATOR, AUDITOR)),

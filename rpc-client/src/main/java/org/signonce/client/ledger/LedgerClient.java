@@ -48,6 +48,7 @@ import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
+import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.ReversalStatus;
@@ -59,6 +60,8 @@ import org.signonce.protocol.api.ledger.SpendVerdict;
 import org.signonce.protocol.api.ledger.TimeReply;
 import org.signonce.protocol.api.ledger.TransferPage;
 import org.signonce.protocol.api.ledger.TransferQuery;
+import org.signonce.protocol.api.ledger.VoidedSpendPage;
+import org.signonce.protocol.api.ledger.VoidedSpendQuery;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -77,6 +80,7 @@ public final class LedgerClient {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration DEBT_QUERY_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration VOIDED_SPENDS_TIMEOUT = ReturnMethods.MAX_POLL_DURATION.plusSeconds(2);
     private static final Duration TIME_QUERY_TIMEOUT = Duration.ofSeconds(2);
 
     /** A funding operation weighs one item more for each of this many locks, which keeps submissions near 1 MB. */
@@ -435,6 +439,12 @@ public final class LedgerClient {
     /** Returns each spend's status, with a verified proof if it is reversed. */
     public void proveReversals(List<Spend> spends, Consumer<CallResult<List<ReversalStatus>>> callback) {
         spendQueries.proveReversals(spends, callback);
+    }
+
+    /** See {@link ReturnMethods#TAKE_VOIDED_SPENDS}. It makes one attempt, because the query holds the caller's present capacity. */
+    public void takeVoidedSpends(
+            int partition, VoidedSpendQuery query, Consumer<CallResult<VoidedSpendPage>> callback) {
+        caller.callOnce(partition, ReturnMethods.TAKE_VOIDED_SPENDS, query, VOIDED_SPENDS_TIMEOUT, callback);
     }
 
     /** Returns the sums over the claims of {@code payee} in all partitions that track them. */

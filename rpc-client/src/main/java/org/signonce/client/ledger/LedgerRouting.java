@@ -44,7 +44,7 @@ public record LedgerRouting(NetworkDirectory directory) {
             case Operation.Reclaim reclaim -> getLockPartition(reclaim.committeeId(), signed.signer());
             case Operation.CollectReturns collection -> getLockPartition(collection.committeeId(), signed.signer());
             case Operation.MoveReturns move -> getLockPartition(move.committeeId(), signed.signer());
-            case Operation.Reverse reverse -> getSpendPartition(reverse.spend());
+            case Operation.Reversal reverse -> getSpendPartition(reverse.spend());
             case Operation.Refund refund -> getSpendPartition(refund.spend());
             case Operation.ReleaseBond _,
                     Operation.RegisterReversalKey _,

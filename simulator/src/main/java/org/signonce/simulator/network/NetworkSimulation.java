@@ -44,6 +44,7 @@ public final class NetworkSimulation {
         blockingLedger = new BlockingLedger(testbed);
         votes = new VoteMonitor(testbed);
         receipts = new ReceiptMonitor(testbed, votes);
+        new VoidedSpendMonitor(testbed, receipts).start();
         acceptances = new AcceptanceMonitor(testbed, votes, receipts);
         shoppers = List.of(
                 new Shopper(testbed, 0, Shopper.Usage.RESTORED),

@@ -144,7 +144,7 @@ final class ReceiptMonitor {
             Decision decision = receipt.decisions().get(index);
             if (!decision.outcome().isRefusal()) {
                 SignedOperation operation = operations.get(index);
-                if (operation.operation() instanceof Operation.Reverse reverse) {
+                if (operation.operation() instanceof Operation.Reversal reverse) {
                     reversedSpendIds.add(reverse.spend().id());
                 }
                 Decision earlier = operationDecisions.putIfAbsent(operation.id(), decision);

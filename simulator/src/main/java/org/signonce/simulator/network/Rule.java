@@ -20,6 +20,8 @@ enum Rule {
     NAMED_REVERSAL,
     /** Below 2k - n colluders, no gateway accepts a payment after the final answer to its reversal. */
     FINAL_REVERSAL,
+    /** The ledger hands a gateway only spends that its acquirer has reversed, and whose certificates it lacks. */
+    VOIDED_SPEND_LIST,
     /** The retry of an accepted payment gets no final refusal, even if the ledger does not answer. */
     ACCEPTED_RETRY,
     /** A gateway group accepts one spend for each payment ID. */

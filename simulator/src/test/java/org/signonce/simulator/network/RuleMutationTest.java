@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.gateway.group.PaymentIdClaims;
+import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
@@ -31,10 +33,13 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
+import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.api.ledger.VoidedSpendPage;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
+import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.Method;
@@ -90,6 +95,7 @@ class RuleMutationTest {
                         testbed -> approveWithoutEffect(testbed, Operation.RevokeReversalKey.class::isInstance));
             case NAMED_REVERSAL -> new Mutant(HONEST, RuleMutationTest::ignoreNamedTap);
             case FINAL_REVERSAL -> new Mutant(HONEST, RuleMutationTest::voteWithoutMarking);
+            case VOIDED_SPEND_LIST -> new Mutant(HONEST, RuleMutationTest::keepReturnedSpendsListed);
             case ACCEPTED_RETRY -> new Mutant(HONEST, RuleMutationTest::nameAnotherSpendForARetry);
             case UNIQUE_PAYMENT_ID -> new Mutant(HONEST, RuleMutationTest::acknowledgeWithoutThePaymentIdCheck);
             case PARTIAL_PAYMENT -> new Mutant(EQUIVOCATING, testbed -> withholdLockPayments(testbed, Outcome.CLAIMED));
@@ -162,6 +168,21 @@ class RuleMutationTest {
                                 ? SettlementOutcome.ofState(SettlementOutcome.State.REFUNDED)
                                 : outcome)
                         .toList());
+    }
+
+    private static void keepReturnedSpendsListed(Testbed testbed) {
+        List<SignedSpend> returned = new ArrayList<>();
+        testbed.simulation
+                .getNetwork()
+                .addObserver(message -> message.findResponse(LedgerMethods.SUBMIT_CERTIFICATES)
+                        .filter(receipt -> receipt.decisions().getFirst().outcome() == Outcome.RETURNED)
+                        .ifPresent(_ -> returned.add(CertificateBundle.readSpends(new ByteReader(
+                                        testbed.networkId, message.decodeRequest(LedgerMethods.SUBMIT_CERTIFICATES)))
+                                .getFirst())));
+        rewriteResponses(
+                testbed,
+                ReturnMethods.TAKE_VOIDED_SPENDS,
+                page -> returned.isEmpty() ? page : new VoidedSpendPage(List.of(returned.getFirst()), 1, false, false));
     }
 
     private static void ignoreNamedTap(Testbed testbed) {

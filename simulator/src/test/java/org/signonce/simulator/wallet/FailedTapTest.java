@@ -1,7 +1,6 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,7 +70,7 @@ class FailedTapTest {
     }
 
     @Test
-    void tapThatADeadGroupHasVoidedReturnsOnlyThroughItsWallet() {
+    void tapThatADeadGroupHasVoidedReturnsThroughAnotherGroup() {
         Shop twoGroups = Shop.createWithGatewayGroups(2);
         Shop.Device payer = twoGroups.createWallet(Shop.MANUAL).fundLocks(1_000);
         List<Endpoint> voiders = new ArrayList<>();
@@ -94,12 +93,7 @@ class FailedTapTest {
         twoGroups.simulation.getNetwork().heal();
         twoGroups.runBatches(20);
 
-        long unsettledAmount = twoGroups.await(payer.wallet.refresh()).unsettled();
-
-        expectFailure(
-                "only the group that took a reversal completes it",
-                () -> assertThat(unsettledAmount).isZero());
-        assertThat(payer.synchronizeRepeatedly(12, 1_000).unsettled()).isZero();
+        assertThat(twoGroups.await(payer.wallet.refresh()).unsettled()).isZero();
     }
 
     @Test

@@ -10,6 +10,7 @@ import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.client.wallet.Balance;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PaymentEvent;
@@ -71,10 +72,10 @@ class WalletDelayedReturnTest {
     void tapWhoseCoinsWereReleasedHasAReturnedEvent() {
         Shop shop = Shop.createWithCommittees(1, 5, 7, 1, 1);
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
-        Spend spend = device.signUnusedPayment(300).spend();
+        SignedSpend spend = device.signUnusedPayment(300).signedSpend();
         shop.simulation.runFor(Duration.ofSeconds(8));
         assertThat(device.synchronizeRepeatedly(10, 1_000).spendable()).isEqualTo(1_000);
-        shop.ledger.submitOperation(new Operation.Reverse(spend), shop.merchantKey);
+        shop.ledger.submitOperation(new Operation.ReverseSigned(spend), shop.merchantKey);
         shop.runBatches(3);
 
         var ledger = new LedgerClient(

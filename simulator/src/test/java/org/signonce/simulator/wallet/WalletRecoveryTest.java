@@ -23,6 +23,7 @@ import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
@@ -334,6 +335,7 @@ class WalletRecoveryTest {
         shop.terminalMachine.losePower();
         gateways.forEach(SimulatedMachine::losePower);
         IntStream.range(0, gateways.size()).forEach(index -> gateways.get(index).replaceDisk(backups.get(index)));
+        shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(ReturnMethods.TAKE_VOIDED_SPENDS));
         shop.simulation.getNetwork().heal();
         shop.runBatches(20);
         assertThat(shop.ledger.getSpendStatus(payment.spend()).certificate()).isNull();

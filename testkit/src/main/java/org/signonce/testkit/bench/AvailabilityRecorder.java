@@ -59,7 +59,12 @@ final class AvailabilityRecorder {
         long endMillis = System.currentTimeMillis();
         long startMillis = endMillis - Math.round((fault.endSeconds() - fault.startSeconds()) * 1_000);
         if (role == Role.LEDGER
-                || (role == Role.GATEWAY && fault.nodes().size() > 1)
+                || (role == Role.GATEWAY
+                        && fault.nodes().size()
+                                == context.getCluster()
+                                        .getDeployment()
+                                        .listNodes(Role.GATEWAY)
+                                        .size())
                 || (isNamed && role != Role.WATCHTOWER)) {
             history.recordOutage(startMillis, endMillis);
         }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payee;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -25,6 +26,7 @@ public sealed interface Operation extends Encodable {
                 new FundLocks(reader.readList("lock count", FundLocks.MAX_LOCKS, LockOrder::readFrom));
             case Reclaim.TAG -> new Reclaim(Committee.readId(reader), Hash.readFrom(reader));
             case Reverse.TAG -> new Reverse(Spend.readFrom(reader));
+            case ReverseSigned.TAG -> new ReverseSigned(SignedSpend.readFrom(reader));
             case Refund.TAG -> new Refund(Spend.readFrom(reader), reader.readVarint());
             case CollectReturns.TAG -> new CollectReturns(Committee.readId(reader), Hash.readFrom(reader));
             case MoveReturns.TAG ->
@@ -124,12 +126,35 @@ public sealed interface Operation extends Encodable {
     }
 
     /** Cancels a spend to an account, once per spend. The payee or its reversal key signs. */
-    record Reverse(Spend spend) implements Operation {
+    sealed interface Reversal extends Operation {
+        Spend spend();
+    }
+
+    /** A reversal without the owner's signature. The coins of a spend that it voids wait for their wallet or a certificate. */
+    record Reverse(Spend spend) implements Reversal {
         private static final int TAG = 5;
 
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).write(spend);
+        }
+    }
+
+    /**
+     * A reversal with the owner's signature, which the ledger verifies. If the acquirer's key signs it and it voids the spend, the
+     * ledger lists the spend for that acquirer's gateways until its coins are consumed.
+     */
+    record ReverseSigned(SignedSpend signedSpend) implements Reversal {
+        private static final int TAG = 31;
+
+        @Override
+        public Spend spend() {
+            return signedSpend.spend();
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(signedSpend);
         }
     }
 

@@ -1,21 +1,23 @@
-package org.signonce.gateway.settlement;
+package org.signonce.gateway.reversal;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.payment.AdmissionControl;
+import org.signonce.gateway.settlement.LedgerOutcomes;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.runtime.Environment;
@@ -30,26 +32,29 @@ final class ReversalSubmitter {
     private final ReversalService.Dependencies dependencies;
     private final ReversalTable table;
     private final SpendCompleter completer;
+    private final ReservedShare reservedShare;
     private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
 
-    /** A reversal in a batch. Its goal is that at the start of the batch. */
+    /** A reversal that is QUEUED or SUBMITTING. */
     private static final class Item {
         final Reversal reversal;
-        final Reversal.Goal goal;
+        final ReversedSpend reversed;
         final SignedSpend signedSpend;
         SettlementOutcome outcome = SettlementOutcome.ofState(SettlementOutcome.State.UNKNOWN);
-        boolean hasCertificate;
 
-        Item(Reversal reversal) {
+        Item(Reversal reversal, ReversedSpend reversed) {
             this.reversal = reversal;
-            this.goal = reversal.getGoal();
-            this.signedSpend = reversal.getSpend().signedSpend();
+            this.reversed = reversed;
+            this.signedSpend = reversed.signedSpend();
         }
 
-        /** A decision tells neither the refunded amount nor whether a voided spend has its certificate. */
+        boolean isCompletion() {
+            return reversal.key.isCompletion();
+        }
+
+        /** A decision does not tell the refunded amount, and a completion has no decision. */
         boolean needsDetails() {
-            return outcome.refusal() == null
-                    && (goal != Reversal.Goal.REVERSAL || LedgerOutcomes.ordersRepayment(outcome));
+            return outcome.refusal() == null && (isCompletion() || LedgerOutcomes.ordersRepayment(outcome));
         }
     }
 
@@ -57,30 +62,36 @@ final class ReversalSubmitter {
             Environment environment,
             ReversalService.Dependencies dependencies,
             ReversalTable table,
-            SpendCompleter completer) {
+            SpendCompleter completer,
+            ReservedShare reservedShare) {
+        this.reservedShare = reservedShare;
         this.environment = environment;
         this.dependencies = dependencies;
         this.table = table;
         this.completer = completer;
     }
 
-    void queueReversal(Reversal reversal) {
-        PartitionQueue queue = getQueue(reversal);
-        queue.reversals.add(reversal);
+    void queueReversal(Reversal reversal, ReversedSpend reversed) {
+        PartitionQueue queue = getQueue(reversed);
+        queue.itemsByReversal.put(reversal, new Item(reversal, reversed));
         queue.scheduleBatch();
     }
 
-    /** Finishes a reversal that is QUEUED. */
-    void cancelReversal(Reversal reversal) {
-        getQueue(reversal).reversals.remove(reversal);
-        table.finishReversal(reversal, false);
+    /** Forgets a reversal that is QUEUED. */
+    void cancelReversal(Reversal reversal, ReversedSpend reversed) {
+        getQueue(reversed).itemsByReversal.remove(reversal);
+        table.removeReversal(reversal);
     }
 
-    private PartitionQueue getQueue(Reversal reversal) {
-        return queuesByPartition.computeIfAbsent(reversal.ledgerPartition, _ -> new PartitionQueue());
+    private PartitionQueue getQueue(ReversedSpend reversed) {
+        int partition = dependencies
+                .ledger()
+                .getRouting()
+                .getSpendPartition(reversed.signedSpend().spend());
+        return queuesByPartition.computeIfAbsent(partition, _ -> new PartitionQueue());
     }
 
-    /** Runs on a worker thread. Guarantors cannot mark a forged spend, so voiding it would leave its valid copy acceptable. */
+    /** Runs on a worker thread. A forged spend must not make this gateway refuse its valid copy. */
     private Map<Item, SignedOperation> signOperations(List<Item> items) {
         @Nullable RefusalCode[] refusals = new RefusalCode[items.size()];
         SpendValidator.checkOwnerSignatures(
@@ -93,8 +104,8 @@ final class ReversalSubmitter {
         }
         Map<Item, SignedOperation> operations = new LinkedHashMap<>();
         for (Item item : items) {
-            if (item.goal != Reversal.Goal.COMPLETION && item.outcome.refusal() == null) {
-                Operation operation = new Operation.Reverse(item.signedSpend.spend());
+            if (!item.isCompletion() && item.outcome.refusal() == null) {
+                Operation operation = new Operation.ReverseSigned(item.signedSpend);
                 operations.put(
                         item,
                         SignedOperation.sign(
@@ -113,7 +124,7 @@ final class ReversalSubmitter {
         dependencies.recentSpends().addReversals(listSpends(items));
         dependencies.ledger().submitOperations(List.copyOf(operations.values()), result -> {
             List<SettlementOutcome> outcomes =
-                    LedgerOutcomes.translateResult(result, items.size(), LedgerOutcomes::fromDecision);
+                    LedgerOutcomes.translateResult(result, items.size(), ReversalSubmitter::translateDecision);
             for (int index = 0; index < items.size(); index++) {
                 Item item = items.get(index);
                 item.outcome = outcomes.get(index);
@@ -140,10 +151,10 @@ final class ReversalSubmitter {
                 Item item = items.get(index);
                 if (result instanceof CallResult.Success<List<SpendDetails>>(List<SpendDetails> details)) {
                     SettlementOutcome status = LedgerOutcomes.fromDetails(details.get(index));
-                    item.outcome = item.goal == Reversal.Goal.COMPLETION
-                            ? status
-                            : LedgerOutcomes.addAmounts(item.outcome, status);
-                    item.hasCertificate = details.get(index).status().certificate() != null;
+                    item.outcome = item.isCompletion() ? status : LedgerOutcomes.addAmounts(item.outcome, status);
+                    if (item.isCompletion() && details.get(index).status().certificate() != null) {
+                        item.reversal.recordCompletion();
+                    }
                 } else {
                     item.outcome = LedgerOutcomes.UNAVAILABLE;
                 }
@@ -153,24 +164,22 @@ final class ReversalSubmitter {
     }
 
     private void finishBatch(List<Item> items) {
-        List<Reversal> reversed = new ArrayList<>();
         for (Item item : items) {
-            Reversal reversal = item.reversal;
-            if (item.goal == Reversal.Goal.COMPLETION && reversal.getGoal() != item.goal && reversal.hasRequests()) {
-                reversal.transitionToQueued();
-                queueReversal(reversal);
-                continue;
+            item.reversal.recordOutcome(item.outcome);
+            if (!item.outcome.isReversed()) {
+                table.removeReversal(item.reversal);
+            } else if (!item.reversal.isCompleted()) {
+                completer.queueReversal(item.reversal, item.reversed);
             }
-            reversal.recordOutcome(item.outcome);
-            if (item.outcome.isReversed() && (item.goal == Reversal.Goal.REVERSAL || !item.hasCertificate)) {
-                reversed.add(reversal);
-            } else if (item.outcome.isReversed() && item.goal == Reversal.Goal.FINALITY && reversal.hasRequests()) {
-                completer.queueReversal(reversal);
-            } else {
-                table.finishReversal(reversal, false);
-            }
+            item.reversal.notifyListeners();
         }
-        completer.storeReversals(reversed);
+    }
+
+    /** The ledger has voided a spend that exceeds its list's limit, so the caller must repeat its request until the spend is listed. */
+    private static SettlementOutcome translateDecision(Decision decision) {
+        return decision.outcome() == Outcome.LIMIT_EXCEEDED
+                ? SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED)
+                : LedgerOutcomes.fromDecision(decision);
     }
 
     private static List<Spend> listSpends(List<Item> items) {
@@ -179,7 +188,7 @@ final class ReversalSubmitter {
 
     /** The reversals of one ledger partition, whose outage must not hold up the others. */
     private final class PartitionQueue {
-        private final SequencedSet<Reversal> reversals = new LinkedHashSet<>();
+        private final SequencedMap<Reversal, Item> itemsByReversal = new LinkedHashMap<>();
         private long nextBatchMillis = environment.getMonotonicMillis();
         private long nextRecoveryBatchMillis = nextBatchMillis;
         private int maxBatchSize = ReversalLimits.BATCH_SIZE;
@@ -187,7 +196,7 @@ final class ReversalSubmitter {
         private boolean isScheduled;
 
         void scheduleBatch() {
-            if (!isScheduled && !reversals.isEmpty() && batchCount < MAX_BATCHES_IN_FLIGHT) {
+            if (!isScheduled && !itemsByReversal.isEmpty() && batchCount < MAX_BATCHES_IN_FLIGHT) {
                 isScheduled = true;
                 long delayMillis = Math.max(0, nextBatchMillis - environment.getMonotonicMillis());
                 environment.schedule(Duration.ofMillis(delayMillis), this::startBatch);
@@ -196,7 +205,7 @@ final class ReversalSubmitter {
 
         private int computeNextBatchSize() {
             AdmissionControl admission = dependencies.admission();
-            int share = ReversalLimits.computeCongestedShare(admission);
+            int share = reservedShare.getCount();
             if (admission.isCongested()) {
                 return admission.isRecovering() ? share : Math.max(maxBatchSize / 2, share);
             }
@@ -218,9 +227,12 @@ final class ReversalSubmitter {
             }
             List<Item> items = new ArrayList<>();
             maxBatchSize = Math.clamp(computeNextBatchSize(), ReversalLimits.MIN_BATCH_SIZE, ReversalLimits.BATCH_SIZE);
-            while (items.size() < maxBatchSize && !reversals.isEmpty()) {
-                items.add(new Item(reversals.removeFirst()));
-                items.getLast().reversal.transitionToSubmitting();
+            while (items.size() < maxBatchSize && !itemsByReversal.isEmpty()) {
+                items.add(itemsByReversal.pollFirstEntry().getValue());
+                items.getLast().reversal.transitionTo(Reversal.State.SUBMITTING);
+            }
+            if (!itemsByReversal.isEmpty()) {
+                reservedShare.recordBacklog();
             }
             batchCount++;
             Runnable onAnswered = () -> {

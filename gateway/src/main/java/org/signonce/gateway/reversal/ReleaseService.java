@@ -1,4 +1,4 @@
-package org.signonce.gateway.settlement;
+package org.signonce.gateway.reversal;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,21 +41,28 @@ public final class ReleaseService {
 
     private final Environment environment;
     private final AdmissionControl admission;
+    private final ReservedShare share;
     private final ReleaseRound.Context roundContext;
-    private final RequestQueue completions = new RequestQueue();
-    private final RequestQueue orders = new RequestQueue();
+    private final RequestQueue completions = new RequestQueue(/* isForReversals= */ true);
+    private final RequestQueue orders = new RequestQueue(/* isForReversals= */ false);
 
     // An operator that is not upgraded refuses a whole call that holds a suffix, so suffixes have their own rounds.
-    private final RequestQueue completionSuffixes = new RequestQueue();
-    private final RequestQueue orderSuffixes = new RequestQueue();
+    private final RequestQueue completionSuffixes = new RequestQueue(/* isForReversals= */ true);
+    private final RequestQueue orderSuffixes = new RequestQueue(/* isForReversals= */ false);
 
     private record QueuedItem(ReleaseRound.Item item, long deadlineMillis) {}
 
     /** {@code ledger} must make one attempt per call. */
-    public ReleaseService(Environment environment, Receiver receiver, LedgerClient ledger, AdmissionControl admission) {
+    public ReleaseService(
+            Environment environment,
+            Receiver receiver,
+            LedgerClient ledger,
+            AdmissionControl admission,
+            ReservedShare share) {
         NetworkDirectory directory = ledger.getRouting().directory();
         this.environment = environment;
         this.admission = admission;
+        this.share = share;
         this.roundContext = new ReleaseRound.Context(
                 environment,
                 directory.parameters(),
@@ -124,7 +131,12 @@ public final class ReleaseService {
     private final class RequestQueue {
         private final FairShareLimiter<Object> openRequests = new FairShareLimiter<>();
         private final RoundRobinQueue<Object, QueuedItem> queue = new RoundRobinQueue<>();
+        private final boolean isForReversals;
         private boolean isScheduled;
+
+        RequestQueue(boolean isForReversals) {
+            this.isForReversals = isForReversals;
+        }
 
         void addRequest(
                 Object client, ReleaseRequest request, BiConsumer<ReleaseOutcome, List<ReleaseRequest>> callback) {
@@ -142,7 +154,8 @@ public final class ReleaseService {
         }
 
         private void startRound() {
-            int remainingRangeCount = admission.isCongested() ? CONGESTED_ROUND_SIZE : ReleaseRequest.MAX_LIST_SIZE;
+            boolean yields = admission.isCongested() && !(isForReversals && share.isGrowing());
+            int remainingRangeCount = yields ? CONGESTED_ROUND_SIZE : ReleaseRequest.MAX_LIST_SIZE;
             List<ReleaseRound.Item> items = new ArrayList<>();
             while (remainingRangeCount > 0 && queue.getSize() > 0) {
                 QueuedItem queued = queue.removeNext();

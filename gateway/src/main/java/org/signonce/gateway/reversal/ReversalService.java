@@ -1,4 +1,4 @@
-package org.signonce.gateway.settlement;
+package org.signonce.gateway.reversal;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,12 +9,10 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.group.MerchantRegistry;
 import org.signonce.gateway.group.RecentSpends;
-import org.signonce.gateway.outbox.CertificateStore;
-import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.FairShareLimiter;
-import org.signonce.gateway.settlement.CompletionBatch.ReversedSpend;
+import org.signonce.gateway.settlement.LedgerOutcomes;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.CompletionRequest;
@@ -25,7 +23,6 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Reverses payments and completes voided spends, independently of the transport. Used on the event loop.
@@ -55,45 +52,42 @@ public final class ReversalService {
             Supplier<SigningKey> reversalKey,
             LedgerClient ledger,
             Receiver receiver,
-            CertificateStore certificates,
-            Outbox completionOutbox,
             AdmissionControl admission,
+            ReservedShare reservedShare,
             RecentSpends recentSpends,
             MerchantRegistry merchants,
-            ReleaseService releases,
-            List<List<Endpoint>> otherGroups) {}
+            ReleaseService releases) {}
 
     public ReversalService(Environment environment, Dependencies dependencies) {
         this.environment = environment;
         this.dependencies = dependencies;
         this.table = new ReversalTable(environment);
-        var roundContext = new CompletionRound.Context(
-                environment,
-                dependencies.receiver,
-                dependencies.ledger,
-                new LockFetcher(dependencies.ledger),
-                dependencies.certificates,
-                dependencies.releases,
-                dependencies.otherGroups.stream()
-                        .map(gateways -> new CompletionForwarder(environment, gateways))
-                        .toList());
-        this.completer = new SpendCompleter(
-                dependencies.networkId, roundContext, dependencies.completionOutbox, dependencies.admission, table);
-        this.submitter = new ReversalSubmitter(environment, dependencies, table, completer);
+        ReservedShare share = dependencies.reservedShare();
+        this.completer = new SpendCompleter(environment, dependencies, share);
+        this.submitter = new ReversalSubmitter(environment, dependencies, table, completer, share);
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "signonce_gateway_unfinished_reversals",
+                        "Requests for reversals that await the ledger or a quorum.",
+                        openRequests::getTotalCount);
     }
 
-    /** Starts the completion outbox. */
+    /** Starts to take voided spends from the ledger. */
     public void start() {
         completer.start();
     }
 
+    /** Returns how many voided spends of the whole acquirer were not returned yet in the ledger's last answers. */
+    public int countUnreturnedSpends() {
+        return completer.countListedSpends();
+    }
+
     /**
-     * Refuses each spend that is not of its named tap, and answers any other once its reversal has the ledger's receipt and
-     * its completion is durably queued. If one awaits finality and too few guarantors answer in time, the outcome is {@code
-     * REVERSAL_NOT_FINAL}, and the money returns all the same.
+     * Refuses each spend that is not of its named tap, and answers any other once its reversal has the ledger's receipt. If one awaits
+     * finality and too few guarantors answer in time, the outcome is {@code REVERSAL_NOT_FINAL}, and the money returns all the same.
      */
-    void reverseTaps(List<NamedReversal> reversals, Consumer<List<SettlementOutcome>> callback) {
-        completer.reclaimSpace();
+    public void reverseTaps(List<NamedReversal> reversals, Consumer<List<SettlementOutcome>> callback) {
         Call call = new Call(reversals.size(), callback);
         for (int index = 0; index < reversals.size(); index++) {
             NamedReversal named = reversals.get(index);
@@ -102,35 +96,41 @@ public final class ReversalService {
                     ? dependencies.authorizer.checkPayee(
                             request.credential(), request.signedSpend().spend())
                     : Validation.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
-            Reversal.Goal goal = named.awaitsFinality() ? Reversal.Goal.FINALITY : Reversal.Goal.REVERSAL;
-            call.addRequest(
-                    index,
-                    validation,
-                    request.credential().merchant(),
-                    goal,
-                    new ReversedSpend(request.signedSpend(), request.locks()));
+            if (validation instanceof Validation.Refused(RefusalCode code)) {
+                call.setOutcome(index, SettlementOutcome.ofRefusal(code));
+            } else {
+                call.addRequest(
+                        index,
+                        request.credential().merchant(),
+                        named.awaitsFinality() ? Reversal.Goal.FINALITY : Reversal.Goal.REVERSAL,
+                        new ReversedSpend(request.signedSpend(), request.locks()));
+            }
         }
         call.startTimer();
     }
 
     /**
-     * Queues the completion of each spend that the ledger has voided and holds no certificate for. Any caller may ask,
-     * because the certificate can only credit the owner. The outcome is the spend's state on the ledger.
+     * Completes each spend that the ledger has voided and holds no certificate for. Any caller may ask, because the certificate can
+     * only credit the owner. The outcome is the spend's state on the ledger, or {@code UNAVAILABLE} if the attempt fails.
      */
     public void completeSpends(
             long connectionId, List<CompletionRequest> requests, Consumer<List<SettlementOutcome>> callback) {
-        completer.reclaimSpace();
-        Call call = new Call(requests.size(), callback);
-        for (int index = 0; index < requests.size(); index++) {
-            CompletionRequest request = requests.get(index);
-            Validation validation = Validation.require(
-                    completer.hasSpareCapacity(request.signedSpend().spend().committeeId()), RefusalCode.UNAVAILABLE);
-            call.addRequest(
-                    index,
-                    validation,
-                    connectionId,
-                    Reversal.Goal.COMPLETION,
-                    new ReversedSpend(request.signedSpend(), request.locks()));
+        List<ReversedSpend> spends = requests.stream()
+                .map(request -> new ReversedSpend(request.signedSpend(), request.locks()))
+                .toList();
+        serveSpends(connectionId, Reversal.Goal.COMPLETION, spends, callback);
+    }
+
+    /** Has the ledger list {@code spends}, which a gateway of this acquirer has already reversed. It checks no credential. */
+    public void listReversedSpends(List<ReversedSpend> spends, Consumer<List<SettlementOutcome>> callback) {
+        serveSpends(this, Reversal.Goal.REVERSAL, spends, callback);
+    }
+
+    private void serveSpends(
+            Object client, Reversal.Goal goal, List<ReversedSpend> spends, Consumer<List<SettlementOutcome>> callback) {
+        Call call = new Call(spends.size(), callback);
+        for (int index = 0; index < spends.size(); index++) {
+            call.addRequest(index, client, goal, spends.get(index));
         }
         call.startTimer();
     }
@@ -149,36 +149,29 @@ public final class ReversalService {
             this.unansweredCount = requestCount;
         }
 
-        void addRequest(int index, Validation validation, Object client, Reversal.Goal goal, ReversedSpend spend) {
-            if (validation instanceof Validation.Refused(RefusalCode code)) {
-                setOutcome(index, SettlementOutcome.ofRefusal(code));
-                return;
-            }
-            Reversal reversal = table.findReversal(new Reversal.Key(spend.signedSpend()));
+        void addRequest(int index, Object client, Reversal.Goal goal, ReversedSpend spend) {
             int limit = goal == Reversal.Goal.COMPLETION
                     ? ReversalLimits.MAX_ANONYMOUS_BACKLOG
                     : ReversalLimits.MAX_OPEN_REQUESTS;
-            if (reversal == null && !dependencies.completionOutbox.isWritable()) {
-                setOutcome(index, LedgerOutcomes.UNAVAILABLE);
-            } else if ((reversal == null && table.isFull()) || !openRequests.tryAcquire(client, limit)) {
+            if (!openRequests.tryAcquire(client, limit)) {
                 setOutcome(index, SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED));
-            } else {
-                if (reversal == null) {
-                    reversal = new Reversal(spend, dependencies.ledger.getRouting());
-                    table.addReversal(reversal);
-                    submitter.queueReversal(reversal);
-                } else if (goal != Reversal.Goal.COMPLETION
-                        && reversal.getGoal() == Reversal.Goal.COMPLETION
-                        && reversal.getState().compareTo(Reversal.State.SUBMITTING) > 0) {
-                    // A wallet's completion submits no operation, so the group does not know this reversal yet.
-                    dependencies.recentSpends.addReversals(
-                            List.of(spend.signedSpend().spend()));
-                }
-                Request request = new Request(this, index, client, goal, reversal);
-                admitted.add(request);
-                reversal.addRequest(goal, request);
-                request.run();
+                return;
             }
+            long nowMillis = environment.getMonotonicMillis();
+            Reversal.Key key = new Reversal.Key(spend.signedSpend(), goal);
+            Reversal reversal = table.findReversal(key);
+            if (reversal == null) {
+                reversal = new Reversal(key);
+                submitter.queueReversal(reversal, spend);
+            }
+            table.putReversal(reversal);
+            Request request = new Request(this, index, client, goal, reversal, spend);
+            admitted.add(request);
+            reversal.addRequest(goal, request, nowMillis);
+            if (reversal.getState() == Reversal.State.DECIDED && reversal.needsMarks(nowMillis)) {
+                completer.queueReversal(reversal, spend);
+            }
+            request.run();
         }
 
         void startTimer() {
@@ -205,15 +198,17 @@ public final class ReversalService {
         private final Object client;
         private final Reversal.Goal goal;
         private final Reversal reversal;
+        private final ReversedSpend spend;
         private boolean isAnswerScheduled;
         private boolean isAnswered;
 
-        Request(Call call, int index, Object client, Reversal.Goal goal, Reversal reversal) {
+        Request(Call call, int index, Object client, Reversal.Goal goal, Reversal reversal, ReversedSpend spend) {
             this.call = call;
             this.index = index;
             this.client = client;
             this.goal = goal;
             this.reversal = reversal;
+            this.spend = spend;
         }
 
         @Override
@@ -224,8 +219,12 @@ public final class ReversalService {
             }
             long nowMillis = environment.getMonotonicMillis();
             if (goal == Reversal.Goal.COMPLETION && outcome.refusal() == null) {
-                // The amounts are for the merchant only.
-                sendAnswer(SettlementOutcome.ofState(outcome.state()));
+                if (!outcome.isReversed() || reversal.isCompleted()) {
+                    // The amounts are for the merchant only.
+                    sendAnswer(SettlementOutcome.ofState(outcome.state()));
+                } else if (reversal.getState() == Reversal.State.DECIDED) {
+                    sendAnswer(LedgerOutcomes.UNAVAILABLE);
+                }
             } else if (goal != Reversal.Goal.FINALITY
                     || !outcome.isReversed()
                     || reversal.getFinalMillis() <= nowMillis) {
@@ -234,7 +233,7 @@ public final class ReversalService {
                 isAnswerScheduled = true;
                 environment.schedule(
                         Duration.ofMillis(reversal.getFinalMillis() - nowMillis), () -> sendAnswer(outcome));
-            } else if (reversal.getState() == Reversal.State.FINISHED
+            } else if (reversal.getState() == Reversal.State.DECIDED
                     || openRequests.getTotalCount() > ReversalLimits.MAX_OPEN_REQUESTS / 2) {
                 // Requests that wait for marks must not keep a new reversal from the ledger.
                 sendAnswer(Reversal.NOT_FINAL);
@@ -242,7 +241,10 @@ public final class ReversalService {
         }
 
         void expire() {
-            sendAnswer(reversal.getOutcome() == null ? LedgerOutcomes.UNAVAILABLE : Reversal.NOT_FINAL);
+            sendAnswer(
+                    reversal.getOutcome() != null && goal == Reversal.Goal.FINALITY
+                            ? Reversal.NOT_FINAL
+                            : LedgerOutcomes.UNAVAILABLE);
         }
 
         private void sendAnswer(SettlementOutcome outcome) {
@@ -253,9 +255,9 @@ public final class ReversalService {
             openRequests.release(client);
             reversal.removeRequest(this);
             if (!reversal.hasRequests() && reversal.getState() == Reversal.State.QUEUED) {
-                submitter.cancelReversal(reversal);
-            } else if (!reversal.hasRequests() && reversal.getState() == Reversal.State.WAITING) {
-                completer.cancelFinalityCheck(reversal);
+                submitter.cancelReversal(reversal, spend);
+            } else if (!reversal.hasRequests() && goal == Reversal.Goal.COMPLETION) {
+                table.removeReversal(reversal);
             }
             call.setOutcome(index, outcome);
         }

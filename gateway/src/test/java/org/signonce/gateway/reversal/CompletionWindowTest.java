@@ -1,4 +1,4 @@
-package org.signonce.gateway.settlement;
+package org.signonce.gateway.reversal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,14 +16,15 @@ class CompletionWindowTest {
         Environment environment = new Simulation(1, new NetworkId(Hash.ZERO))
                 .addClientMachine("gateway")
                 .boot();
-        var window = new CompletionWindow(environment, new AdmissionControl(environment, GatewayConfig.DEFAULTS));
+        var window = new CompletionWindow(
+                environment, new ReservedShare(environment, new AdmissionControl(environment, GatewayConfig.DEFAULTS)));
 
         for (int round = 0; round < 20; round++) {
-            CompletionWindow.Slot slot = window.acquireSlot(window.getFreeCount());
+            CompletionWindow.Slot slot = window.acquireSlot(0, window.getFreeCount(false));
             slot.recordLatency(round == 0 ? 10 : 200);
             slot.release();
         }
 
-        assertThat(window.getFreeCount()).isEqualTo(32);
+        assertThat(window.getFreeCount(false)).isEqualTo(32);
     }
 }

@@ -1,4 +1,4 @@
-package org.signonce.gateway.settlement;
+package org.signonce.gateway.reversal;
 
 import java.time.Duration;
 import java.util.ArrayList;

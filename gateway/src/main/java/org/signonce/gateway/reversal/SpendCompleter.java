@@ -1,0 +1,196 @@
+package org.signonce.gateway.reversal;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.gateway.payment.AdmissionControl;
+import org.signonce.protocol.api.ledger.ReturnObstacle;
+import org.signonce.protocol.api.ledger.VoidedSpendPage;
+import org.signonce.protocol.api.ledger.VoidedSpendQuery;
+import org.signonce.runtime.Environment;
+
+/**
+ * Starts the {@link CompletionRound}s of a gateway. Its own new reversals get one at once if it has the capacity. Whatever that leaves
+ * unreturned, here or at any other gateway of the acquirer, comes back through the ledger's list.
+ */
+final class SpendCompleter implements CompletionRound.Listener {
+    /** Reversals that arrive within this time share a round, whose fixed cost exceeds that of dozens of spends. */
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
+
+    /** A later round would overlap with that of the gateway to which the ledger gives the spend next. */
+    private static final long MAX_WAIT_MILLIS = 500;
+
+    private record QueuedSpend(ReversedSpend reversed, long deadlineMillis) {}
+
+    private record RoundKey(int committeeId, int partition) {}
+
+    private final Environment environment;
+    private final CompletionRound.Context roundContext;
+    private final ReversalService.Dependencies dependencies;
+    private final ReservedShare share;
+    private final LedgerRouting routing;
+    private final CompletionWindow window;
+    private final List<VoidedSpendPoller> pollers;
+    private final SequencedMap<Reversal, QueuedSpend> queue = new LinkedHashMap<>();
+    private boolean isScheduled;
+    private boolean reachesQuorum = true;
+
+    SpendCompleter(Environment environment, ReversalService.Dependencies dependencies, ReservedShare share) {
+        this.dependencies = dependencies;
+        this.share = share;
+        this.environment = environment;
+        LedgerClient ledger = dependencies.ledger();
+        roundContext =
+                new CompletionRound.Context(environment, dependencies.receiver(), ledger, dependencies.releases());
+        routing = ledger.getRouting();
+        window = new CompletionWindow(environment, share);
+        pollers = IntStream.range(0, routing.getPartitionCount())
+                .mapToObj(partition -> new VoidedSpendPoller(environment, ledger, partition, this))
+                .toList();
+    }
+
+    void start() {
+        pollers.forEach(VoidedSpendPoller::pollPeriodically);
+    }
+
+    int countListedSpends() {
+        return pollers.stream()
+                .mapToInt(poller -> poller.getLastPage().listedCount())
+                .sum();
+    }
+
+    /** Queues a round for {@code reversal}, which is DECIDED. Unless a caller waits for it, the older spends of a backlog go first. */
+    void queueReversal(Reversal reversal, ReversedSpend reversed) {
+        long nowMillis = environment.getMonotonicMillis();
+        if (queue.size() < ReversalLimits.MAX_OPEN_REQUESTS
+                && (isAwaited(reversal, nowMillis) || countBacklogs() == 0)) {
+            reversal.transitionTo(Reversal.State.COMPLETING);
+            queue.put(reversal, new QueuedSpend(reversed, nowMillis + MAX_WAIT_MILLIS));
+            scheduleRounds(ROUND_INTERVAL);
+        }
+    }
+
+    /** Returns the next query of a poller. The partitions that have a backlog share the window. */
+    VoidedSpendQuery createQuery(boolean hasBacklog, List<VoidedSpendQuery.Failure> failures) {
+        AdmissionControl admission = dependencies.admission();
+        // The least share is a fraction of this gateway's payments, so an idle one leaves congested guarantors to the
+        // others.
+        boolean yields = isAcquirerCongested()
+                && !admission.isCongested()
+                && admission.getInFlightCount() == 0
+                && !share.isGrowing();
+        int count = yields ? 0 : Math.ceilDiv(getFreeCount(), hasBacklog ? countBacklogs() : pollers.size());
+        return new VoidedSpendQuery(
+                dependencies.reversalKey().get().getPublicKey(),
+                Math.min(count, VoidedSpendPage.MAX_SPENDS),
+                reachesQuorum,
+                admission.isCongested() && reachesQuorum,
+                failures);
+    }
+
+    void handlePage(VoidedSpendPage page) {
+        if (page.hasBacklog()) {
+            share.recordBacklog();
+        }
+        startRounds(page.spends().stream()
+                .map(spend -> new CompletionRound.Item(new ReversedSpend(spend, List.of()), null))
+                .toList());
+    }
+
+    @Override
+    public void onObstacle(CompletionRound.Item item, ReturnObstacle obstacle) {
+        pollers.get(routing.getSpendPartition(item.getSpend()))
+                .reportFailure(item.getSpend().id(), obstacle);
+    }
+
+    @Override
+    public void onFinished(CompletionRound.Item item, boolean isCompleted) {
+        Reversal reversal = item.reversal();
+        if (reversal == null) {
+            return;
+        }
+        if (isCompleted) {
+            reversal.recordCompletion();
+        }
+        reversal.transitionTo(Reversal.State.DECIDED);
+        if (reversal.needsMarks(environment.getMonotonicMillis())) {
+            queueReversal(reversal, item.reversed());
+        }
+        reversal.notifyListeners();
+    }
+
+    @Override
+    public void onVotesCollected(boolean hasQuorum) {
+        reachesQuorum = hasQuorum;
+    }
+
+    private int countBacklogs() {
+        return (int) pollers.stream()
+                .filter(poller -> poller.getLastPage().hasBacklog())
+                .count();
+    }
+
+    private int getFreeCount() {
+        return window.getFreeCount(dependencies.admission().isCongested() || isAcquirerCongested());
+    }
+
+    private boolean isAcquirerCongested() {
+        return pollers.stream().anyMatch(poller -> poller.getLastPage().isCongested());
+    }
+
+    private static boolean isAwaited(Reversal reversal, long nowMillis) {
+        return reversal.needsMarks(nowMillis) || (reversal.key.isCompletion() && reversal.hasRequests());
+    }
+
+    private void scheduleRounds(Duration delay) {
+        if (!isScheduled && !queue.isEmpty()) {
+            isScheduled = true;
+            environment.schedule(delay, this::startQueuedRounds);
+        }
+    }
+
+    private void startQueuedRounds() {
+        isScheduled = false;
+        long nowMillis = environment.getMonotonicMillis();
+        queue.entrySet().removeIf(entry -> {
+            boolean isExpired = entry.getValue().deadlineMillis < nowMillis && !isAwaited(entry.getKey(), nowMillis);
+            if (isExpired) {
+                entry.getKey().transitionTo(Reversal.State.DECIDED);
+            }
+            return isExpired;
+        });
+        int maxCount = Math.ceilDiv(getFreeCount(), countBacklogs() > 0 ? 2 : 1);
+        List<CompletionRound.Item> items = new ArrayList<>();
+        while (items.size() < maxCount && !queue.isEmpty()) {
+            Map.Entry<Reversal, QueuedSpend> entry = queue.pollFirstEntry();
+            items.add(new CompletionRound.Item(entry.getValue().reversed, entry.getKey()));
+        }
+        startRounds(items);
+        if (!queue.isEmpty() && reachesQuorum) {
+            share.recordBacklog();
+        }
+        scheduleRounds(ReversalLimits.BATCH_INTERVAL);
+    }
+
+    /** A round has one committee and one ledger partition, so that neither's outage holds up the others. */
+    private void startRounds(List<CompletionRound.Item> items) {
+        Map<RoundKey, List<CompletionRound.Item>> itemsByRound = items.stream()
+                .collect(Collectors.groupingBy(
+                        item -> new RoundKey(item.getSpend().committeeId(), routing.getSpendPartition(item.getSpend())),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        itemsByRound.forEach((key, group) -> group.stream()
+                .gather(Gatherers.windowFixed(ReversalLimits.BATCH_SIZE))
+                .forEach(batch -> new CompletionRound(
+                                roundContext, window.acquireSlot(key.committeeId, batch.size()), this)
+                        .start(batch)));
+    }
+}

@@ -1,0 +1,56 @@
+package org.signonce.gateway.reversal;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.api.ledger.ReturnObstacle;
+import org.signonce.protocol.api.ledger.VoidedSpendPage;
+import org.signonce.protocol.api.ledger.VoidedSpendQuery;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+
+/** Takes voided spends from one ledger partition's list, and reports the gateway's failed attempts to it. */
+final class VoidedSpendPoller {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    private final Environment environment;
+    private final LedgerClient ledger;
+    private final int partition;
+    private final SpendCompleter completer;
+    private final List<VoidedSpendQuery.Failure> failures = new ArrayList<>();
+    private VoidedSpendPage lastPage = new VoidedSpendPage(List.of(), 0, false, false);
+
+    VoidedSpendPoller(Environment environment, LedgerClient ledger, int partition, SpendCompleter completer) {
+        this.environment = environment;
+        this.ledger = ledger;
+        this.partition = partition;
+        this.completer = completer;
+    }
+
+    /** Returns the partition's last answer. After a failed query, it keeps only its {@code listedCount}. */
+    VoidedSpendPage getLastPage() {
+        return lastPage;
+    }
+
+    /** A lost report only makes its spend due again when the lease ends. */
+    void reportFailure(Hash spendId, ReturnObstacle obstacle) {
+        if (failures.size() < VoidedSpendQuery.MAX_FAILURES) {
+            failures.add(new VoidedSpendQuery.Failure(spendId, obstacle));
+        }
+    }
+
+    void pollPeriodically() {
+        VoidedSpendQuery query = completer.createQuery(lastPage.hasBacklog(), failures);
+        failures.clear();
+        ledger.takeVoidedSpends(partition, query, result -> {
+            lastPage = result instanceof CallResult.Success<VoidedSpendPage>(VoidedSpendPage page)
+                    ? page
+                    : new VoidedSpendPage(List.of(), lastPage.listedCount(), false, false);
+            completer.handlePage(lastPage);
+            environment.schedule(
+                    lastPage.hasBacklog() ? ReversalLimits.BATCH_INTERVAL : POLL_INTERVAL, this::pollPeriodically);
+        });
+    }
+}

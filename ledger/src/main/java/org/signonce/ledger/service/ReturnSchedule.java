@@ -1,0 +1,244 @@
+package org.signonce.ledger.service;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.state.VoidedSpends;
+import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.api.ledger.ReturnObstacle;
+import org.signonce.protocol.crypto.Hash;
+
+/**
+ * Decides which of one acquirer's voided spends a gateway gets next. It is only in memory: after a restart, every spend is due.
+ *
+ * <p>A spend is <em>leased</em> to one gateway, <em>due</em>, or waits in the <em>lane</em> of its committee and last obstacle. A lane
+ * hands out single spends as probes, and opens when one passes the obstacle. So the time to recover depends neither on the length of
+ * an outage nor on spends that wait for something else.
+ */
+final class ReturnSchedule {
+    /** The gateway that voids a spend attempts its return unasked, and needs less than this time unless it is overloaded. */
+    static final long FIRST_LEASE_MILLIS = 1_200;
+
+    /** Outlasts a round of votes with a silent operator. */
+    static final long LEASE_MILLIS = 3_000;
+
+    static final long PROBE_INTERVAL_MILLIS = 200;
+    static final long REFUSED_PROBE_INTERVAL_MILLIS = 1_000;
+
+    /** An obstacle may exist for some gateways only, so each may probe a lane at least once in this many intervals. */
+    static final int INTERVALS_PER_GATEWAY_PROBE = 8;
+
+    /** How long a probe waits for the gateway whose last one is oldest. It exceeds the time between two queries of a gateway. */
+    private static final long TURN_MILLIS = 250;
+
+    /** Bounds the work of one query. The lanes take turns. */
+    private static final int MAX_VISITED_LANES = 256;
+
+    private record LaneKey(int committeeId, ReturnObstacle obstacle) {}
+
+    private static final class Lane {
+        final LaneKey key;
+        final TurnQueue queue = new TurnQueue();
+
+        /** By connection, oldest first. */
+        final SequencedMap<Long, Long> attemptMillisByGateway = new LinkedHashMap<>();
+
+        /** The spends whose last obstacle this is, leased ones included. */
+        int memberCount;
+
+        /** How many spends it hands out without probing. */
+        int openCount;
+
+        Lane(LaneKey key) {
+            this.key = key;
+        }
+
+        boolean isOpen() {
+            return openCount > 0 && queue.getSize() > 0;
+        }
+
+        boolean isProbeDue(long connectionId, long nowMillis) {
+            long intervalMillis = key.obstacle.isRefusal() ? REFUSED_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS;
+            while (!attemptMillisByGateway.isEmpty()
+                    && nowMillis - attemptMillisByGateway.firstEntry().getValue()
+                            >= INTERVALS_PER_GATEWAY_PROBE * intervalMillis) {
+                attemptMillisByGateway.pollFirstEntry();
+            }
+            if (!attemptMillisByGateway.containsKey(connectionId)) {
+                return true;
+            }
+            boolean isOwnTurn = attemptMillisByGateway.firstEntry().getKey() == connectionId;
+            return nowMillis - attemptMillisByGateway.lastEntry().getValue()
+                    >= intervalMillis + (isOwnTurn ? 0 : TURN_MILLIS);
+        }
+    }
+
+    private static final class Item {
+        final VoidedSpends.Entry entry;
+
+        @Nullable
+        Lane lane;
+
+        long leaseEndMillis;
+
+        Item(VoidedSpends.Entry entry) {
+            this.entry = entry;
+        }
+    }
+
+    private final Map<Hash, Item> itemsBySpendId = new HashMap<>();
+
+    /** Each in the order of expiry. */
+    private final SequencedSet<Item> firstLeases = new LinkedHashSet<>();
+
+    private final SequencedSet<Item> leases = new LinkedHashSet<>();
+    private final TurnQueue dueSpends = new TurnQueue();
+
+    /** In the order of their turns. */
+    private final SequencedMap<LaneKey, Lane> lanesByKey = new LinkedHashMap<>();
+
+    private int heldCount;
+    private boolean hasBacklog;
+
+    int getSize() {
+        return itemsBySpendId.size();
+    }
+
+    /** Returns the number of spends that no other spend holds. */
+    int countUnheldSpends() {
+        return itemsBySpendId.size() - heldCount;
+    }
+
+    /** Returns whether the last query has left due spends behind. Spends that an operator has refused do not count. */
+    boolean hasBacklog() {
+        return hasBacklog;
+    }
+
+    /** Adds a spend that a gateway has just voided. */
+    void addLeased(VoidedSpends.Entry entry, long nowMillis) {
+        Item item = new Item(entry);
+        item.leaseEndMillis = nowMillis + FIRST_LEASE_MILLIS;
+        itemsBySpendId.put(entry.spendId(), item);
+        firstLeases.add(item);
+    }
+
+    void addDue(VoidedSpends.Entry entry) {
+        itemsBySpendId.put(entry.spendId(), new Item(entry));
+        dueSpends.addEntry(entry, /* isNext= */ false);
+    }
+
+    /** Removes a spend whose coins are consumed, which shows that its obstacle may be gone. */
+    void removeSpend(Hash spendId) {
+        Item item = Objects.requireNonNull(itemsBySpendId.remove(spendId));
+        heldCount -= isHeld(item) ? 1 : 0;
+        // Each held spend waits for an event of its own.
+        detachItem(item, !isHeld(item));
+    }
+
+    /** Moves a spend to the lane of {@code obstacle}. It ignores a spend that is held, or not listed for this acquirer. */
+    void recordFailure(Hash spendId, ReturnObstacle obstacle, long connectionId, long nowMillis) {
+        Item item = itemsBySpendId.get(spendId);
+        if (item == null || isHeld(item)) {
+            return;
+        }
+        Lane previous = item.lane;
+        Lane lane = lanesByKey.computeIfAbsent(
+                new LaneKey(PartitionKey.getCommitteeId(item.entry.partitionKey()), obstacle), Lane::new);
+        lane.memberCount++;
+        detachItem(item, previous != null && previous.key.obstacle.isPassedBy(obstacle));
+        item.lane = lane;
+        heldCount += isHeld(item) ? 1 : 0;
+        // The newest arrival is the next probe, because its obstacle is the likeliest to be brief.
+        lane.queue.addEntry(item.entry, /* isNext= */ !lane.equals(previous));
+        if (lane.attemptMillisByGateway.isEmpty()) {
+            lane.attemptMillisByGateway.put(connectionId, nowMillis);
+        }
+    }
+
+    /**
+     * Returns up to {@code maxCount} spends for the gateway with {@code connectionId}. At most half are probes. A probe has no lease,
+     * because its obstacle may exist for this gateway only.
+     */
+    List<Hash> takeSpends(long connectionId, int maxCount, boolean takesLease, long nowMillis) {
+        expireLeases(firstLeases, nowMillis);
+        expireLeases(leases, nowMillis);
+        SequencedSet<Hash> spendIds = new LinkedHashSet<>();
+        ArrayDeque<Lane> openLanes = new ArrayDeque<>();
+        for (Lane lane : lanesByKey.values().stream().limit(MAX_VISITED_LANES).toList()) {
+            if (lane.isOpen() && takesLease) {
+                openLanes.add(lane);
+            } else if (lane.queue.getSize() == 0 || !lane.isProbeDue(connectionId, nowMillis)) {
+                lanesByKey.putLast(lane.key, lane);
+            } else if (2 * spendIds.size() < maxCount) {
+                lane.attemptMillisByGateway.putLast(connectionId, nowMillis);
+                spendIds.add(rotateQueue(lane.queue));
+                lanesByKey.putLast(lane.key, lane);
+            }
+        }
+        if (!takesLease && spendIds.size() < maxCount && dueSpends.getSize() > 0) {
+            spendIds.add(rotateQueue(dueSpends));
+        }
+        while (takesLease && spendIds.size() < maxCount && (dueSpends.getSize() > 0 || !openLanes.isEmpty())) {
+            if (dueSpends.getSize() > 0) {
+                spendIds.add(leaseNext(dueSpends, nowMillis));
+            }
+            if (spendIds.size() < maxCount && !openLanes.isEmpty()) {
+                Lane lane = openLanes.removeFirst();
+                lane.openCount--;
+                spendIds.add(leaseNext(lane.queue, nowMillis));
+                lanesByKey.putLast(lane.key, lane);
+                if (lane.isOpen()) {
+                    openLanes.addLast(lane);
+                }
+            }
+        }
+        hasBacklog = takesLease
+                && (dueSpends.getSize() > 0 || openLanes.stream().anyMatch(lane -> !lane.key.obstacle.isRefusal()));
+        return List.copyOf(spendIds);
+    }
+
+    private static boolean isHeld(Item item) {
+        return item.lane != null && item.lane.key.obstacle.equals(ReturnObstacle.HELD);
+    }
+
+    private Hash leaseNext(TurnQueue queue, long nowMillis) {
+        Item item = Objects.requireNonNull(itemsBySpendId.get(queue.removeNext()));
+        item.leaseEndMillis = nowMillis + LEASE_MILLIS;
+        leases.add(item);
+        return item.entry.spendId();
+    }
+
+    /** Returns the next spend of {@code queue}, which keeps it for a later turn. */
+    private Hash rotateQueue(TurnQueue queue) {
+        Item item = Objects.requireNonNull(itemsBySpendId.get(queue.removeNext()));
+        queue.addEntry(item.entry, /* isNext= */ false);
+        return item.entry.spendId();
+    }
+
+    private void expireLeases(SequencedSet<Item> leased, long nowMillis) {
+        while (!leased.isEmpty() && leased.getFirst().leaseEndMillis <= nowMillis) {
+            dueSpends.addEntry(leased.removeFirst().entry, /* isNext= */ false);
+        }
+    }
+
+    private void detachItem(Item item, boolean opensLane) {
+        if (!firstLeases.remove(item) && !leases.remove(item)) {
+            dueSpends.removeEntry(item.entry);
+        }
+        Lane lane = item.lane;
+        if (lane != null) {
+            lane.queue.removeEntry(item.entry);
+            lane.openCount = opensLane ? lane.queue.getSize() : Math.min(lane.openCount, lane.queue.getSize());
+            if (--lane.memberCount == 0) {
+                lanesByKey.remove(lane.key);
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package org.signonce.ledger.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.signonce.ledger.state.VoidedSpends;
+import org.signonce.protocol.MemberSet;
+import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.ledger.ReturnObstacle;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+
+class ReturnScheduleTest {
+    private static final ReturnObstacle SILENT = new ReturnObstacle(ReturnObstacle.Kind.OPERATORS, MemberSet.of(0));
+    private static final ReturnObstacle CONTESTED = new ReturnObstacle(ReturnObstacle.Kind.CONTESTED, MemberSet.of(0));
+
+    private final TestNetwork keys = new TestNetwork(1);
+    private final PublicKey merchant = keys.createKey().getPublicKey();
+    private final ReturnSchedule schedule = new ReturnSchedule();
+
+    @Test
+    void spendHasOneLeaseAtATime() {
+        VoidedSpends.Entry entry = createEntry(merchant, 1);
+        schedule.addLeased(entry, 0);
+        long dueMillis = ReturnSchedule.FIRST_LEASE_MILLIS;
+
+        assertThat(takeSpends(1, dueMillis - 1)).isEmpty();
+        assertThat(takeSpends(1, dueMillis)).containsExactly(entry.spendId());
+        assertThat(takeSpends(2, dueMillis + ReturnSchedule.LEASE_MILLIS - 1)).isEmpty();
+        assertThat(takeSpends(2, dueMillis + ReturnSchedule.LEASE_MILLIS)).containsExactly(entry.spendId());
+    }
+
+    @Test
+    void merchantsAndTheirOwnersTakeTurns() {
+        addSpends(merchant, 1, 1_000);
+        Hash otherOwner = addSpends(merchant, 2, 1).getFirst();
+        IntStream.range(0, 1_000).forEach(owner -> addSpends(merchant, 3 + owner, 1));
+        Hash otherMerchant = addSpends(keys.createKey().getPublicKey(), 1, 1).getFirst();
+
+        assertThat(schedule.takeSpends(1, 3, true, 0)).contains(otherOwner, otherMerchant);
+        assertThat(schedule.hasBacklog()).isTrue();
+    }
+
+    @Test
+    void blockedSpendsAreProbedUntilOneGetsFurther() {
+        List<Hash> spendIds = addSpends(merchant, 1, 50);
+        spendIds.forEach(spendId -> schedule.recordFailure(spendId, SILENT, 1, 0));
+        assertThat(takeSpends(1, ReturnSchedule.PROBE_INTERVAL_MILLIS - 1)).isEmpty();
+        List<Hash> probes = takeSpends(1, ReturnSchedule.PROBE_INTERVAL_MILLIS);
+        assertThat(probes).hasSize(1);
+
+        schedule.recordFailure(probes.getFirst(), CONTESTED, 1, 300);
+
+        assertThat(takeSpends(1, 300)).hasSize(49).doesNotContain(probes.getFirst());
+    }
+
+    @Test
+    void everyGatewayGetsAProbeOfOneSpend() {
+        Hash spendId = addSpends(merchant, 1, 1).getFirst();
+        schedule.recordFailure(spendId, CONTESTED, 0, 0);
+        long periodMillis = ReturnSchedule.INTERVALS_PER_GATEWAY_PROBE * ReturnSchedule.REFUSED_PROBE_INTERVAL_MILLIS;
+
+        for (long startMillis = 0; startMillis < 5 * periodMillis; startMillis += periodMillis + 200) {
+            Set<Integer> probingGateways = new HashSet<>();
+            for (long nowMillis = startMillis; nowMillis <= startMillis + periodMillis; nowMillis += 200) {
+                for (int gateway = 0; gateway < 36; gateway++) {
+                    if (!takeSpends(gateway, nowMillis).isEmpty()) {
+                        probingGateways.add(gateway);
+                        schedule.recordFailure(spendId, CONTESTED, gateway, nowMillis);
+                    }
+                }
+            }
+            assertThat(probingGateways).hasSize(36);
+        }
+    }
+
+    @Test
+    void gatewayWithoutAQuorumKeepsNoSpendFromTheOthers() {
+        List<Hash> spendIds = addSpends(merchant, 1, 10);
+
+        assertThat(schedule.takeSpends(1, 100, false, 0)).hasSize(1);
+
+        assertThat(takeSpends(2, 0)).containsExactlyInAnyOrderElementsOf(spendIds);
+    }
+
+    @Test
+    void returnOfAHeldSpendMakesNoOtherDue() {
+        List<Hash> spendIds = addSpends(merchant, 1, 10);
+        spendIds.forEach(spendId -> schedule.recordFailure(spendId, ReturnObstacle.HELD, 1, 0));
+
+        schedule.removeSpend(spendIds.getFirst());
+
+        assertThat(takeSpends(1, 1)).isEmpty();
+        assertThat(schedule.countUnheldSpends()).isZero();
+        assertThat(schedule.getSize()).isEqualTo(9);
+    }
+
+    private List<Hash> takeSpends(long connectionId, long nowMillis) {
+        return schedule.takeSpends(connectionId, 100, true, nowMillis);
+    }
+
+    private List<Hash> addSpends(PublicKey payee, long ownerKeyHash, int spendCount) {
+        List<VoidedSpends.Entry> entries = Stream.generate(() -> createEntry(payee, ownerKeyHash))
+                .limit(spendCount)
+                .toList();
+        entries.forEach(schedule::addDue);
+        return entries.stream().map(VoidedSpends.Entry::spendId).toList();
+    }
+
+    private VoidedSpends.Entry createEntry(PublicKey payee, long ownerKeyHash) {
+        return new VoidedSpends.Entry(Hash.createRandom(keys.random), merchant, payee, ownerKeyHash, List.of(), 0);
+    }
+}
