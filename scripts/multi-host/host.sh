@@ -4,17 +4,22 @@ set -euo pipefail
 
 readonly SAMPLE_INTERVAL_SECONDS=5
 readonly READY_TIMEOUT_SECONDS=300
+readonly WORKER_START_TIMEOUT_SECONDS=180
+readonly STILL_RUNNING_EXIT_CODE=75
 readonly HEAP_OPTION_PATTERN='-Xm[nsx]|RAMPercentage|HeapSize|Use[A-Za-z0-9]+GC'
 
 print_usage() {
   cat >&2 <<'USAGE'
 Usage: host.sh CLUSTER_DIR HOST DATA_DIR OUTPUT_DIR ACTION
-  install              create the genesis data directories of the host's nodes
-  start                start the nodes that are not running, in the background
-  wait                 wait until the nodes are ready
-  stop                 kill the nodes
-  replace-disk         kill the nodes and give them empty data directories
-  load START [OPTION]  on a worker, run 'signonce bench' with its measured interval from Unix time START
+  install                    create the genesis data directories of the host's nodes
+  start                      start the nodes that are not running, in the background
+  wait                       wait until the nodes are ready
+  stop                       kill the nodes, and cancel their remaining faults
+  replace-disk               kill the nodes and give them empty data directories
+  load RUN [OPTION...]       run 'signonce bench' on the host's workers; apply its nodes' faults in the background
+  start-load RUN [OPTION...] the same, with the workers in the background too
+  wait-load RUN SECONDS      wait for the workers of start-load; exit with 75 if they are still running
+RUN is a new name for each run, and the same on every host.
 Environment: JAVA_HOME (a JDK 25); SIGNONCE_NODE_JAVA_OPTS and SIGNONCE_JAVA_OPTS are additional JVM
 options of the nodes and of the load generator.
 USAGE
@@ -113,6 +118,7 @@ start_node() {
 wait_for_node() {
   local admin_address
   admin_address=$(sed -n 's/.*"admin_address" *: *"\(.*\)".*/\1/p' "$data_directory/$1/node.json")
+  admin_address=${admin_address/#0.0.0.0:/127.0.0.1:}
   until curl --silent --fail --noproxy '*' --max-time 5 --output /dev/null "http://$admin_address/readyz"; do
     if ((SECONDS > READY_TIMEOUT_SECONDS)) || ! find_pid "$1" >/dev/null; then
       echo "$1 is not ready. The end of its log:" >&2
@@ -137,16 +143,130 @@ replace_disk() {
   "$root_directory/signonce" init --config "$data_directory/$1/node.json"
 }
 
-run_load() {
-  local line_number run_directory exit_code=0
-  (($# >= 1)) || print_usage
-  line_number=$(awk -v host="$host" '$1 == host { print NR; exit }' "$cluster_directory/workers.txt")
-  [[ -n $line_number ]] || return 0
-  run_directory=$data_directory/run-$1
+signal_node() {
+  local pid
+  if pid=$(find_pid "$1"); then kill "-$2" "$pid"; fi
+}
+
+sleep_until() {
+  local remaining_millis=$(($1 - $(date +%s%3N)))
+  ((remaining_millis <= 0)) || sleep "${remaining_millis}e-3"
+}
+
+# Prints the start and the end of the measured interval in Unix milliseconds, or nothing if the first worker has not
+# chosen them within a second. Fails if that worker does not answer.
+fetch_interval() {
+  local worker_host port
+  read -r worker_host port _ <"$cluster_directory/workers.txt"
+  curl --silent --fail --noproxy '*' --max-time 2 "http://$worker_host:$port/values/fault-interval" | tr -d '[],' | xargs
+}
+
+# Returns whether 'stop' or a later run has cancelled the faults of run $1.
+are_faults_cancelled() {
+  [[ $(cat "$output_directory/$host.faults" 2>/dev/null) != "$1" ]]
+}
+
+# Applies one line of faults.txt. The first worker switches the faults inside a node's process, such as a power loss.
+apply_fault() {
+  local run=$1 interval=$2 name=$3 role=$4 type=$5 start_time_millis=$6 duration_millis=$7
+  sleep_until $((start_time_millis - 2500))
+  if are_faults_cancelled "$run" || [[ $(fetch_interval) != "$interval" ]]; then
+    echo "Skipping the $type of $name, because run $run has ended or its first worker does not answer"
+    return
+  fi
+  sleep_until "$start_time_millis"
+  echo "$(date +%s%3N) $type of $name"
+  case $type in
+    kill) stop_node "$name" ;;
+    restart) signal_node "$name" TERM ;;
+    pause | ledger_stall) signal_node "$name" STOP ;;
+    empty_disk) replace_disk "$name" ;;
+  esac
+  sleep_until $((start_time_millis + duration_millis))
+  case $type in
+    pause | ledger_stall) signal_node "$name" CONT ;;
+    kill | restart | empty_disk | power_loss | full_disk)
+      stop_node "$name"
+      are_faults_cancelled "$run" || start_node "$name" "$role"
+      ;;
+  esac
+}
+
+# Waits for the start of run $1, and applies this host's lines of faults.txt.
+apply_faults() {
+  local interval='' deadline_seconds=$((SECONDS + WORKER_START_TIMEOUT_SECONDS))
+  local start_time_millis end_time_millis node_host name role type offset_millis duration_millis
+  until [[ -n $interval ]]; do
+    if are_faults_cancelled "$1" || ((SECONDS > deadline_seconds)); then
+      echo "Run $1 did not start"
+      return
+    elif interval=$(fetch_interval); then
+      deadline_seconds=$((SECONDS + WORKER_START_TIMEOUT_SECONDS))
+    else
+      sleep 1
+    fi
+  done
+  read -r start_time_millis end_time_millis <<<"$interval"
+  while read -r node_host name role type offset_millis duration_millis <&3; do
+    if [[ $node_host == "$host" ]] && ((start_time_millis + offset_millis < end_time_millis)); then
+      apply_fault "$1" "$interval" "$name" "$role" "$type" $((start_time_millis + offset_millis)) "$duration_millis" 3<&- &
+    fi
+  done 3<"$cluster_directory/faults.txt"
+  wait
+}
+
+list_worker_indexes() {
+  awk -v host="$host" '$1 == host { print NR - 1 }' "$cluster_directory/workers.txt"
+}
+
+# Runs worker $1 of run $2. Its exit code file appears last, so the others are complete by then.
+run_worker() {
+  local index=$1 exit_code=0
+  local prefix=$output_directory/worker-$1-$2 run_directory=$data_directory/run-$2-$1
+  shift 2
   "$root_directory/signonce" bench --workload "$cluster_directory/workload.json" --cluster "$cluster_directory" \
-    --worker-index $((line_number - 1)) --worker-count "$(wc -l <"$cluster_directory/workers.txt")" \
-    --run-directory "$run_directory" --start-time "$@" >"$output_directory/$host-$1.log" 2>&1 || exit_code=$?
-  cp "$run_directory/result.json" "$output_directory/$host-$1.result.json" || tail -n 5 "$output_directory/$host-$1.log" >&2
+    --worker-index "$index" --worker-count "$(wc -l <"$cluster_directory/workers.txt")" \
+    --run-directory "$run_directory" --output json "$@" >"$prefix.report.json" || exit_code=$?
+  [[ ! -f $run_directory/result.json ]] || cp "$run_directory/result.json" "$prefix.result.json"
+  echo "$exit_code" >"$prefix.exit-code.new"
+  mv "$prefix.exit-code.new" "$prefix.exit-code"
+}
+
+start_load() {
+  (($# >= 1)) && [[ $1 =~ ^[A-Za-z0-9][A-Za-z0-9_.-]*$ ]] || print_usage
+  local index
+  for index in $(list_worker_indexes); do
+    if [[ -e $output_directory/worker-$index-$1.log ]]; then
+      echo "Run $1 already exists in $output_directory; choose another name" >&2
+      exit 2
+    fi
+  done
+  trap '' HUP
+  if awk -v host="$host" '$1 == host { is_found = 1 } END { exit !is_found }' "$cluster_directory/faults.txt"; then
+    echo "$1" >"$output_directory/$host.faults"
+    apply_faults "$1" </dev/null >>"$output_directory/$host-$1.faults.log" 2>&1 &
+  fi
+  for index in $(list_worker_indexes); do
+    : >"$output_directory/worker-$index-$1.log"
+    run_worker "$index" "$@" </dev/null >>"$output_directory/worker-$index-$1.log" 2>&1 &
+    echo "$!" >"$output_directory/worker-$index-$1.pid"
+  done
+}
+
+# Waits for the workers of run $1 for at most $2 seconds, and prints the end of each one's log.
+wait_for_load() {
+  (($# == 2)) && [[ $2 =~ ^[0-9]+$ ]] || print_usage
+  local index prefix exit_code=0 worker_exit_code deadline_seconds=$((SECONDS + 10#$2))
+  for index in $(list_worker_indexes); do
+    prefix=$output_directory/worker-$index-$1
+    while kill -0 "$(cat "$prefix.pid")" 2>/dev/null && [[ ! -f $prefix.exit-code ]] && ((SECONDS < deadline_seconds)); do
+      sleep 0.2
+    done
+    tail -n 5 "$prefix.log" >&2
+    if kill -0 "$(<"$prefix.pid")" 2>/dev/null; then worker_exit_code=$STILL_RUNNING_EXIT_CODE; else worker_exit_code=1; fi
+    [[ ! -f $prefix.exit-code ]] || worker_exit_code=$(<"$prefix.exit-code")
+    ((exit_code != 0)) || exit_code=$worker_exit_code
+  done
   return "$exit_code"
 }
 
@@ -154,8 +274,16 @@ case $action in
   install) visit_nodes install_node ;;
   start) visit_nodes start_node ;;
   wait) visit_nodes wait_for_node ;;
-  stop) visit_nodes stop_node ;;
+  stop)
+    rm -f "$output_directory/$host.faults"
+    visit_nodes stop_node
+    ;;
   replace-disk) visit_nodes replace_disk ;;
-  load) run_load "$@" ;;
+  load)
+    start_load "$@"
+    wait_for_load "$1" $((1 << 31))
+    ;;
+  start-load) start_load "$@" ;;
+  wait-load) wait_for_load "$@" ;;
   *) print_usage ;;
 esac

@@ -67,7 +67,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--start-time",
             paramLabel = "UNIX_SECONDS",
-            description = "When the measured interval begins; funding and warm-up come before it.")
+            description = "When the measured interval begins. Default: after the warm-up, once all workers are ready.")
     private @Nullable Long startTimeSeconds;
 
     @Override
@@ -78,23 +78,19 @@ public final class BenchCommand implements Callable<Integer> {
         Workload workload =
                 WorkloadFile.read(workloadFile, new WorkloadFile.Overrides(ratePerSecond, durationSeconds, seed));
         var share = new WorkerShare(workerIndex, workerCount);
-        if (workerCount > 1 && (existingCluster == null || startTimeSeconds == null || runDirectory == null)) {
-            throw new IllegalArgumentException(
-                    "--worker-count above 1 needs --cluster, --start-time and --run-directory");
+        if (workerCount > 1 && existingCluster == null) {
+            throw new IllegalArgumentException("--worker-count above 1 needs --cluster");
         }
         Path directory = createRunDirectory();
         output.printProgress("The run's files are in " + directory);
         Long startTimeMillis = startTimeSeconds == null ? null : startTimeSeconds * 1_000;
-        WorkerResult result = BenchRun.runWorkload(
-                workload, new BenchOptions(directory, existingCluster, share, startTimeMillis, output::printProgress));
-        Path resultFile = directory.resolve("result.json");
-        Json.write(resultFile, result);
-        if (workerCount > 1) {
-            output.printResult(
-                    result.check(), "Wrote %s; combine the workers with 'bench merge'.".formatted(resultFile));
-            return CheckCommand.toExitCode(result.check());
-        }
-        BenchReport report = new ReportBuilder(List.of(result)).buildReport(List.of(), List.of());
+        List<WorkerResult> results = BenchRun.runWithAllWorkers(
+                workload,
+                new BenchOptions(directory, existingCluster, share, startTimeMillis, output::printProgress),
+                List.of());
+
+        Json.write(directory.resolve("result.json"), results.get(workerIndex));
+        BenchReport report = new ReportBuilder(results).buildReport(List.of(), List.of());
         if (runDirectory == null && !report.hasFailed()) {
             Directories.deleteRecursively(directory);
         }

@@ -32,10 +32,7 @@ public final class CheckCommand implements Callable<Integer> {
         text.append("%d violations, %d unsettled transfers"
                 .formatted(report.violations().size(), report.unsettled()));
         output.printResult(report, text.toString());
-        return toExitCode(report);
-    }
 
-    static int toExitCode(CheckReport report) {
         return report.violations().isEmpty() && report.unsettled() == 0 ? ExitCode.OK : ExitCode.VIOLATION;
     }
 }

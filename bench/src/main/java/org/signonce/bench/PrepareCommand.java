@@ -1,7 +1,6 @@
 package org.signonce.bench;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -12,8 +11,6 @@ import org.signonce.cluster.HostList;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.SiteTolerance;
 import org.signonce.testkit.bench.MultiHostDeployment;
-import org.signonce.testkit.workload.Workload;
-import org.signonce.testkit.workload.WorkloadFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,10 +38,8 @@ final class PrepareCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Workload workload = WorkloadFile.read(workloadFile, WorkloadFile.Overrides.NONE);
         Deployment deployment =
-                MultiHostDeployment.generate(directory, workload, HostList.read(hostsFile), workerCount, firstPort);
-        Files.copy(workloadFile, directory.resolve("workload.json"));
+                MultiHostDeployment.generate(directory, workloadFile, HostList.read(hostsFile), workerCount, firstPort);
         output.printResult(
                 Map.of(
                         "directory",

@@ -4,7 +4,9 @@ import static org.signonce.ed25519.VectorField.LANES;
 import static org.signonce.ed25519.VectorField.allocate;
 import static org.signonce.ed25519.VectorField.multiply;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Signs with the disposable keys of a load generator. Its timing and memory accesses depend on secrets, so it must never get a
@@ -26,7 +28,7 @@ public final class VariableTimeSigner {
     private final VectorPoint[] points = new VectorPoint[NONCE_COUNT / LANES];
     private final int[] references = new int[BASE_TABLE.windowCount * LANES];
     private final long[] scalarWords = new long[Scalars.WORD_COUNT];
-    private final long[][] nonces = new long[NONCE_COUNT][];
+    private final long[][] scalars = new long[NONCE_COUNT][];
     private int nextNonceIndex = NONCE_COUNT;
 
     public VariableTimeSigner() {
@@ -36,28 +38,56 @@ public final class VariableTimeSigner {
     /** {@code key} must be the public key of {@code seed}. */
     public Result sign(Encoding seed, Encoding key, Encoding message) {
         if (nextNonceIndex == NONCE_COUNT) {
-            long[] randomWords = random.drawWords(4 * NONCE_COUNT);
-            for (int pointIndex = 0; pointIndex < points.length; pointIndex++) {
-                computeCommitments(pointIndex, randomWords);
-            }
-            normalizePoints();
+            drawNonces();
+            computePoints();
             nextNonceIndex = 0;
         }
         int index = nextNonceIndex++;
         Encoding commitment = encodePoint(points[index / LANES], index % LANES);
         long[] challenge = Scalars.reduce(hasher.computeChallenge(commitment, key, message));
-        long[] scalar = Scalars.multiplyAdd(challenge, hasher.computeSecretScalar(seed), nonces[index]);
+        long[] scalar = Scalars.multiplyAdd(challenge, hasher.computeSecretScalar(seed), scalars[index]);
         return new Result(commitment, Scalars.encode(Scalars.reduce(scalar)));
     }
 
-    private void computeCommitments(int pointIndex, long[] randomWords) {
-        for (int lane = 0; lane < LANES; lane++) {
-            int index = pointIndex * LANES + lane;
+    /** Returns the public key of each of {@code seeds}. */
+    public List<Encoding> derivePublicKeys(List<? extends Encoding> seeds) {
+        // This overwrites the unused commitments.
+        nextNonceIndex = NONCE_COUNT;
+        List<Encoding> keys = new ArrayList<>(seeds.size());
+        while (keys.size() < seeds.size()) {
+            for (int index = 0; index < NONCE_COUNT; index++) {
+                scalars[index] = Scalars.reduce(
+                        hasher.computeSecretScalar(seeds.get(Math.min(keys.size() + index, seeds.size() - 1))));
+            }
+            computePoints();
+            for (int index = 0; index < NONCE_COUNT && keys.size() < seeds.size(); index++) {
+                keys.add(encodePoint(points[index / LANES], index % LANES));
+            }
+        }
+        return keys;
+    }
+
+    private void drawNonces() {
+        long[] randomWords = random.drawWords(4 * NONCE_COUNT);
+        for (int index = 0; index < NONCE_COUNT; index++) {
             long[] words = Arrays.copyOfRange(randomWords, 4 * index, 4 * index + 4);
             // 252 bits miss a share of 2^-127 of the scalars.
             words[3] >>>= 4;
-            nonces[index] = Scalars.fromWords(words);
-            Scalars.writeWords(nonces[index], scalarWords, 0);
+            scalars[index] = Scalars.fromWords(words);
+        }
+    }
+
+    /** Sets {@link #points} to the base point times each of {@link #scalars}, in affine coordinates. */
+    private void computePoints() {
+        for (int pointIndex = 0; pointIndex < points.length; pointIndex++) {
+            multiplyBasePoint(pointIndex);
+        }
+        normalizePoints();
+    }
+
+    private void multiplyBasePoint(int pointIndex) {
+        for (int lane = 0; lane < LANES; lane++) {
+            Scalars.writeWords(scalars[pointIndex * LANES + lane], scalarWords, 0);
             for (int window = 0; window < BASE_TABLE.windowCount; window++) {
                 references[window * LANES + lane] = BASE_TABLE.getReference(scalarWords, window);
             }

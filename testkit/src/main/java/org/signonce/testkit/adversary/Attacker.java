@@ -21,9 +21,6 @@ import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.Decision;
-import org.signonce.protocol.codec.ByteWriter;
-import org.signonce.protocol.crypto.Domain;
-import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.testkit.ledger.BlockingLedgerClient;
@@ -178,12 +175,8 @@ final class Attacker {
         }
     }
 
-    /** Creates owners in this worker's key range; {@code purpose} separates the key sets of one scenario. */
-    WalletKeys createOwnerKeys(String purpose, int count) {
-        NetworkId networkId = getParameters().networkId();
-        ByteWriter secret = new ByteWriter().writeString(name + "/" + purpose).writeLong(System.nanoTime());
-        return new WalletKeys(
-                networkId, networkId.hash(new Domain("bench/cheater"), secret), context.getKeyRange(), count);
+    WalletKeys createOwnerKeys(int count) {
+        return WalletKeys.generate(context.getDirectory(), count);
     }
 
     /** Signs a new payment of {@code coins} to the merchant, to be sent to the members in {@code askedMembers}. */

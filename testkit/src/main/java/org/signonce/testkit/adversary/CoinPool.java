@@ -45,7 +45,7 @@ final class CoinPool {
 
     /** Funds large locks that outlast the run. */
     static CoinPool fundLastingLocks(Attacker attacker, int locksPerOwner) throws InterruptedException {
-        WalletKeys owners = attacker.createOwnerKeys("lasting", LASTING_OWNER_COUNT);
+        WalletKeys owners = attacker.createOwnerKeys(LASTING_OWNER_COUNT);
         return fundLocks(
                 attacker,
                 new Order(
@@ -66,7 +66,7 @@ final class CoinPool {
         return fundLocks(
                 attacker,
                 new Order(
-                        attacker.createOwnerKeys("single_use", LASTING_OWNER_COUNT),
+                        attacker.createOwnerKeys(LASTING_OWNER_COUNT),
                         1 + (int) (attemptCount / context.getShare().count()),
                         locksPerAttempt,
                         lockAmount,

@@ -24,6 +24,11 @@ final class ConvictionRecorder implements Scenario {
     private boolean isFinished;
 
     @Override
+    public boolean runsOnEveryWorker() {
+        return false;
+    }
+
+    @Override
     public void prepare(RunContext context) {
         HistoryWriter history = context.createHistoryWriter("convictions");
         List<NodeSpec> gateways = context.getCluster().getDeployment().listNodes(Role.GATEWAY);

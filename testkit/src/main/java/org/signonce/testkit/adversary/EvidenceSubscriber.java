@@ -33,6 +33,11 @@ final class EvidenceSubscriber implements Scenario {
     }
 
     @Override
+    public boolean runsOnEveryWorker() {
+        return false;
+    }
+
+    @Override
     public void prepare(RunContext context) {
         ProductionEnvironment created = context.createEnvironment("evidence_subscriber");
         environment = created;

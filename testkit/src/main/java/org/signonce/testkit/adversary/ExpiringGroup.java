@@ -46,7 +46,7 @@ final class ExpiringGroup {
         this.parameters = attacker.getParameters();
         this.fallbackTimeMillis = fallbackTimeMillis;
         this.reclaimHeight = parameters.getFirstHeightAtOrAfter(fallbackTimeMillis);
-        WalletKeys owners = attacker.createOwnerKeys("expiring", ACTIVE_LOCK_COUNT + Math.min(passiveLockCount, 1_024));
+        WalletKeys owners = attacker.createOwnerKeys(ACTIVE_LOCK_COUNT + Math.min(passiveLockCount, 1_024));
         this.pool = CoinPool.fundLocks(
                 attacker,
                 new CoinPool.Order(owners, ACTIVE_LOCK_COUNT + passiveLockCount, 1, LOCK_AMOUNT, fallbackTimeMillis));

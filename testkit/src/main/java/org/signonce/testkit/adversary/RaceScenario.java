@@ -55,7 +55,7 @@ final class RaceScenario extends PeriodicScenario {
         TrafficSpec traffic = context.getWorkload().traffic();
         double raceCount = spec.ratePerSecond() * (traffic.warmupSeconds() + traffic.sumDurationSeconds() + 1);
         var wholeLockOrder = new CoinPool.Order(
-                attacker.createOwnerKeys("whole", 1_024),
+                attacker.createOwnerKeys(1_024),
                 1
                         + (int) (raceCount
                                 * spec.wholeLockRatio()

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.signonce.checker.history.HistoryWriter;
+import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.runtime.rpc.CallResult;
@@ -21,15 +22,13 @@ final class AvailabilityRecorder {
 
     private final RunContext context;
     private final HistoryWriter history;
-    private final int partition;
+
     private final Set<String> namedNodes;
     private boolean isStopped;
 
     AvailabilityRecorder(RunContext context) {
         this.context = context;
         this.history = context.createHistoryWriter("availability");
-        this.partition = context.getDirectory()
-                .getLedgerPartitionIndex(context.getKeyRange().start());
         this.namedNodes = context.getWorkload().faults().listActions().stream()
                 .map(FaultSpec.Action::node)
                 .filter(Objects::nonNull)
@@ -46,37 +45,31 @@ final class AvailabilityRecorder {
 
     /** Records a fault that has just ended, if it may have blocked failed taps or kept a guarantor from the ledger. */
     void recordFault(FaultEvent fault) {
-        if (fault.type().isReconfiguration()
-                || fault.type() == FaultType.CLOCK_STEP
-                || fault.type() == FaultType.RETIRE_COMMITTEE) {
+        if (!fault.type().hitsNodes() || fault.type() == FaultType.CLOCK_STEP) {
             return;
         }
-        Role role = context.getCluster()
-                .getDeployment()
-                .getNode(fault.nodes().getFirst())
-                .role();
+        // Only the fault of a site hits several roles.
+        Set<Role> roles = fault.nodes().stream()
+                .map(name -> context.getCluster().getDeployment().getNode(name).role())
+                .collect(Collectors.toSet());
         boolean isNamed = !Collections.disjoint(namedNodes, fault.nodes());
         long endMillis = System.currentTimeMillis();
         long startMillis = endMillis - Math.round((fault.endSeconds() - fault.startSeconds()) * 1_000);
-        if (role == Role.LEDGER
-                || (role == Role.GATEWAY
-                        && fault.nodes().size()
-                                == context.getCluster()
-                                        .getDeployment()
-                                        .listNodes(Role.GATEWAY)
-                                        .size())
-                || (isNamed && role != Role.WATCHTOWER)) {
+        boolean hitsEveryGateway = context.getCluster().getDeployment().listNodes(Role.GATEWAY).stream()
+                .allMatch(gateway -> fault.nodes().contains(gateway.name()));
+        if (roles.contains(Role.LEDGER) || hitsEveryGateway || (isNamed && !roles.contains(Role.WATCHTOWER))) {
             history.recordOutage(startMillis, endMillis);
         }
         boolean isDisconnected = fault.type() == FaultType.PARTITION || fault.type() == FaultType.PAUSE;
-        if (role == Role.LEDGER || (role == Role.GUARANTOR && isDisconnected)) {
+        if (roles.contains(Role.LEDGER) || (roles.contains(Role.GUARANTOR) && isDisconnected)) {
             history.recordLedgerOutage(startMillis, endMillis);
         }
     }
 
     private void awaitSeal(long height) {
         var _ = context.getLedger()
-                .<PartitionStatus>startCall((ledger, callback) -> ledger.awaitSealed(partition, height, callback))
+                .<PartitionStatus>startCall(
+                        (ledger, callback) -> ledger.awaitSealed(LedgerRouting.COORDINATOR_PARTITION, height, callback))
                 .thenAccept(result -> handleSeal(height, result));
     }
 

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.signonce.checker.CheckReport;
 import org.signonce.checker.HistoryChecker;
 import org.signonce.cluster.NodeProbe;
@@ -21,6 +22,7 @@ import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.testkit.adversary.Adversaries;
+import org.signonce.testkit.fault.FaultPlan;
 import org.signonce.testkit.fault.FaultSchedule;
 import org.signonce.testkit.load.FloodingTerminal;
 import org.signonce.testkit.load.HonestTraffic;
@@ -34,6 +36,9 @@ import org.signonce.testkit.report.WorkerResult;
 import org.signonce.testkit.run.BenchOptions;
 import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.run.Scenario;
+import org.signonce.testkit.run.WorkerList;
+import org.signonce.testkit.run.WorkerShare;
+import org.signonce.testkit.worker.WorkerGroup;
 import org.signonce.testkit.workload.FaultSpec;
 import org.signonce.testkit.workload.TrafficSpec;
 import org.signonce.testkit.workload.Workload;
@@ -42,11 +47,20 @@ import org.signonce.testkit.workload.Workload;
 public final class BenchRun implements AutoCloseable {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
-    private static final int PROGRESS_INTERVAL_SECONDS = 10;
+
     private static final long START_DELAY_MILLIS = 500;
+    /** The other workers and the servers must learn the start time before it has passed. */
+    private static final long SHARED_START_DELAY_MILLIS = 3_000;
+    /** The value from which {@code scripts/multi-host/host.sh} takes the start and the end of the measured interval. */
+    private static final String FAULT_INTERVAL = "fault-interval";
 
     private record Measurement(
             long startTimeMillis, List<AttemptStatistics> seconds, ResourceUsage usage, List<FaultEvent> faults) {}
+
+    private record DrainState(boolean hasFailedTaps, long sealedHeight) {}
+
+    /** {@code healedFault} is null in the last notice. */
+    private record FaultNotice(@Nullable FaultEvent healedFault) {}
 
     @FunctionalInterface
     private interface ScenarioStep {
@@ -55,14 +69,20 @@ public final class BenchRun implements AutoCloseable {
 
     private final RunContext context;
     private final BenchOptions options;
+    private final WorkerGroup workers;
+    private final @Nullable FaultPlan faultPlan;
     private final TrafficSpec traffic;
     private final List<Scenario> scenarios;
     private final HonestTraffic honestTraffic;
     private final FaultSchedule faultSchedule;
     private final AvailabilityRecorder availability;
+    private int healedFaultCount;
 
-    private BenchRun(RunContext context, BenchOptions options, List<Scenario> extraScenarios) {
+    private BenchRun(RunContext context, BenchOptions options, WorkerGroup workers, List<Scenario> extraScenarios)
+            throws IOException {
         this.context = context;
+        this.workers = workers;
+        this.faultPlan = MultiHostDeployment.findFaultPlan(context.getCluster().getDeployment(), context.getWorkload());
         this.options = options;
         this.traffic = context.getWorkload().traffic();
         this.scenarios = new ArrayList<>(Adversaries.createScenarios(context.getWorkload()));
@@ -77,17 +97,16 @@ public final class BenchRun implements AutoCloseable {
         if (traffic.floodRatePerSecond() > 0) {
             scenarios.add(new FloodingTerminal());
         }
+        scenarios.removeIf(scenario -> options.share().index() > 0 && !scenario.runsOnEveryWorker());
         this.honestTraffic = new HonestTraffic(context);
         this.availability = new AvailabilityRecorder(context);
         this.faultSchedule = new FaultSchedule(
                 context,
+                faultPlan,
                 scenarios.stream()
                         .flatMap(scenario -> scenario.listUnhealthyOperators().stream())
                         .collect(Collectors.toSet()),
-                fault -> {
-                    availability.recordFault(fault);
-                    scenarios.forEach(scenario -> scenario.onFaultHealed(fault));
-                });
+                this::handleHealedFault);
     }
 
     /** Blocks for the whole run. Everything that it started has stopped when it returns or throws. */
@@ -99,6 +118,27 @@ public final class BenchRun implements AutoCloseable {
     /** Also runs {@code extraScenarios}, which no workload file can name. */
     public static WorkerResult runWorkload(Workload workload, BenchOptions options, List<Scenario> extraScenarios)
             throws IOException, InterruptedException {
+        return runWithAllWorkers(workload, options, extraScenarios)
+                .get(options.share().index());
+    }
+
+    /** Runs this worker's share, and returns the results of all workers by index. The failure of any worker fails all. */
+    public static List<WorkerResult> runWithAllWorkers(
+            Workload workload, BenchOptions options, List<Scenario> extraScenarios)
+            throws IOException, InterruptedException {
+        WorkerShare share = options.share();
+        List<WorkerList.Worker> addresses = options.existingCluster() == null
+                ? List.of()
+                : WorkerList.listWorkers(options.existingCluster(), share.count());
+        try (var workers = new WorkerGroup(addresses, share.index(), WorkerGroup.Timeouts.DEFAULT)) {
+            return workers.supervise(() -> workers.exchangeValues(
+                    "result", runShare(workload, options, workers, extraScenarios), WorkerResult.class));
+        }
+    }
+
+    private static WorkerResult runShare(
+            Workload workload, BenchOptions options, WorkerGroup workers, List<Scenario> extraScenarios)
+            throws IOException, InterruptedException {
         double verifyMicros = VerifyTimer.measureVerifyMicros();
         Path existingCluster = options.existingCluster();
         Measurement measurement;
@@ -107,17 +147,22 @@ public final class BenchRun implements AutoCloseable {
                         ? LocalCluster.attach(existingCluster)
                         : LocalCluster.create(options.getPrivateClusterDirectory(), workload.topology());
                 var context = new RunContext(workload, options, cluster);
-                var run = new BenchRun(context, options, extraScenarios)) {
+                var run = new BenchRun(context, options, workers, extraScenarios)) {
 
-            measurement = run.runAndExplainFailure();
+            measurement = workers.runStage("exported", run::runAndExplainFailure);
             counters = context.getCounters().toSortedMap();
         }
         options.progress().accept("Checking the history");
-        CheckReport check = HistoryChecker.check(options.getHistoryDirectory());
+        long checkStartNanos = System.nanoTime();
+        CheckReport check = checkHistory(options, workers);
+        counters.put("max_check_ms", getElapsedMillis(checkStartNanos));
         return new WorkerResult(
                 WorkerResult.VERSION,
                 options.share().index(),
                 options.share().count(),
+                existingCluster == null
+                        ? null
+                        : WorkerList.findSite(existingCluster, options.share().index()),
                 measurement.startTimeMillis(),
                 measurement.seconds(),
                 workload.traffic().phases(),
@@ -126,6 +171,18 @@ public final class BenchRun implements AutoCloseable {
                 verifyMicros,
                 measurement.faults(),
                 check);
+    }
+
+    private static CheckReport checkHistory(BenchOptions options, WorkerGroup workers)
+            throws IOException, InterruptedException {
+        try (HistoryChecker checker = HistoryChecker.routeHistory(options.getHistoryDirectory())) {
+            workers.serveBuckets(checker::readBucket);
+            return workers.runStage("checked", () -> {
+                workers.awaitStage("routed");
+                return checker.checkShare(
+                        options.share().index(), options.share().count(), workers::fetchBucket);
+            });
+        }
     }
 
     @Override
@@ -151,6 +208,7 @@ public final class BenchRun implements AutoCloseable {
     private Measurement runPhases() throws IOException, InterruptedException {
         requireLastingLocks();
         requireSupportedFaults();
+        joinWorkers();
         if (options.existingCluster() == null) {
             faultSchedule.configureCluster();
             context.runTasks(createTasks(scenario -> scenario.configureCluster(context)));
@@ -161,26 +219,92 @@ public final class BenchRun implements AutoCloseable {
             context.getCluster().startAll(options.progress());
         }
         fundWallets();
-        availability.start();
-        long startTimeMillis = chooseStartTimeMillis();
+        if (isFirstWorker()) {
+            availability.start();
+        }
+        if (options.share().count() > 1) {
+            options.progress().accept("Waiting for the other workers to fund their wallets");
+        }
+        workers.awaitStage("funded");
+        long startTimeMillis = workers.decideValue("start-time", this::chooseStartTimeMillis, Long.class);
         honestTraffic.start(startTimeMillis);
         ResourceUsage usage = runLoad(startTimeMillis);
-
-        options.progress().accept("Draining");
-        List<RunContext.Task> drainTasks = createTasks(Scenario::stop);
-        drainTasks.add(() -> honestTraffic.drain(DRAIN_TIMEOUT));
-        context.runTasks(drainTasks);
-        var ledgerRecorder = new LedgerRecorder(context, options.existingCluster() == null);
-        ledgerRecorder.awaitSettlement(hasFailedTaps());
-        context.runTasks(createTasks(Scenario::finish));
-        countExitedNodes();
-        countClosedLocks();
-        ledgerRecorder.recordBatches(options.getHistoryDirectory());
+        drainAndExport();
         return new Measurement(
                 startTimeMillis,
                 honestTraffic.collectSeconds(0, traffic.sumDurationSeconds()),
                 usage,
                 faultSchedule.listEvents());
+    }
+
+    private void joinWorkers() throws IOException, InterruptedException {
+        if (options.share().count() > 1) {
+            options.progress().accept("Waiting for the other workers to start");
+            String settings = "network=%s, seed=%s, phases=%s, warmup_seconds=%s, wallets=%s, start_time_ms=%s"
+                    .formatted(
+                            context.getDirectory().parameters().networkId(),
+                            context.getWorkload().seed(),
+                            traffic.phases(),
+                            traffic.warmupSeconds(),
+                            traffic.wallets().count(),
+                            options.startTimeMillis());
+            context.getCounters().add("max_clock_offset_ms", workers.joinRun(settings));
+        }
+    }
+
+    private void drainAndExport() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        options.progress().accept("Draining");
+        List<RunContext.Task> drainTasks = createTasks(Scenario::stop);
+        drainTasks.add(() -> honestTraffic.drain(DRAIN_TIMEOUT));
+        context.runTasks(drainTasks);
+        List<DrainState> states = workers.exchangeValues(
+                "drained", new DrainState(hasFailedTaps(), context.getLedger().fetchSealedHeight()), DrainState.class);
+
+        var ledgerRecorder = new LedgerRecorder(context, options.existingCluster() == null);
+        // Several workers export while the last batches settle. A single one would take the cluster's cores from them.
+        long earlyHeight = states.size() == 1 ? 0 : states.getFirst().sealedHeight();
+        RunContext.RunningTask earlyExport = context.startTask(() -> ledgerRecorder.recordBatches(1, earlyHeight));
+        if (isFirstWorker()) {
+            ledgerRecorder.awaitSettlement(states.stream().anyMatch(DrainState::hasFailedTaps));
+        }
+        workers.awaitStage("settled");
+        context.runTasks(createTasks(Scenario::finish));
+        countExitedNodes();
+        countClosedLocks();
+        workers.awaitStage("finished");
+        context.getCounters().add("max_drain_ms", getElapsedMillis(startNanos));
+
+        long exportStartNanos = System.nanoTime();
+        long lastHeight = workers.decideValue("last-height", context.getLedger()::fetchSealedHeight, Long.class);
+        options.progress().accept("Exporting %d batches".formatted(lastHeight));
+        ledgerRecorder.recordNetwork(options.getHistoryDirectory(), lastHeight);
+        earlyExport.await();
+        ledgerRecorder.recordBatches(earlyHeight + 1, lastHeight);
+        context.getCounters().add("max_export_ms", getElapsedMillis(exportStartNanos));
+    }
+
+    /** Runs on the first worker, which also tells the others. */
+    private synchronized void handleHealedFault(FaultEvent fault) {
+        availability.recordFault(fault);
+        publishFault(fault);
+        scenarios.forEach(scenario -> scenario.onFaultHealed(fault));
+    }
+
+    private synchronized void publishFault(@Nullable FaultEvent fault) {
+        workers.publishValue("fault-" + healedFaultCount++, new FaultNotice(fault));
+    }
+
+    /** Returns when the first worker has healed all faults. */
+    private void followHealedFaults() throws IOException, InterruptedException {
+        for (int faultIndex = 0; ; faultIndex++) {
+            FaultEvent fault = workers.awaitValue(0, "fault-" + faultIndex, FaultNotice.class)
+                    .healedFault();
+            if (fault == null) {
+                return;
+            }
+            scenarios.forEach(scenario -> scenario.onFaultHealed(fault));
+        }
     }
 
     /** Honest wallets do not renew, so their locks must outlast the run; expiring locks belong to cheating senders. */
@@ -199,15 +323,17 @@ public final class BenchRun implements AutoCloseable {
 
     private void requireSupportedFaults() {
         FaultSpec faults = context.getWorkload().faults();
+        if (faultPlan != null) {
+            return;
+        }
         if (options.existingCluster() != null && faults.needsWrappedNodes()) {
             throw new ConfigException(
-                    "power_loss, partition, full_disk, slow_disk and clock_step need a private cluster", null);
+                    "power_loss, partition, full_disk, slow_disk and clock_step need a private cluster or one from 'bench prepare'",
+                    null);
         }
-        if (options.share().count() > 1
-                && faults.listActions().stream()
-                        .anyMatch(action -> !action.type().isReconfiguration())) {
+        if (options.share().count() > 1 && faults.hasNodeFaults()) {
             throw new ConfigException(
-                    "with several workers, only shard_split, shard_merge and shard_move are supported", null);
+                    "with several workers, faults of nodes need a cluster from 'bench prepare'", null);
         }
     }
 
@@ -246,14 +372,17 @@ public final class BenchRun implements AutoCloseable {
         List<RunContext.Task> tasks = createTasks(scenario -> scenario.prepare(context));
         tasks.add(() -> honestTraffic.prepare(options));
         context.runTasks(tasks);
-        context.getCounters().add("max_funding_ms", (System.nanoTime() - startNanos) / 1_000_000);
+        context.getCounters().add("max_funding_ms", getElapsedMillis(startNanos));
     }
 
     private long chooseStartTimeMillis() {
         long nowMillis = System.currentTimeMillis();
         Long startTimeMillis = options.startTimeMillis();
         if (startTimeMillis == null) {
-            return nowMillis + START_DELAY_MILLIS + traffic.warmupSeconds() * 1_000L;
+            boolean isShared = options.share().count() > 1 || faultPlan != null;
+            return nowMillis
+                    + (isShared ? SHARED_START_DELAY_MILLIS : START_DELAY_MILLIS)
+                    + traffic.warmupSeconds() * 1_000L;
         }
         if (startTimeMillis < nowMillis) {
             throw new IllegalStateException("funding ended %d s after the start time; choose a later one"
@@ -264,8 +393,8 @@ public final class BenchRun implements AutoCloseable {
 
     private ResourceUsage runLoad(long startTimeMillis) throws InterruptedException {
         options.progress()
-                .accept("Warming up; the measured interval begins in %d s"
-                        .formatted((startTimeMillis - System.currentTimeMillis()) / 1_000));
+                .accept("Warming up; the measured interval begins in %d s, at Unix time %d"
+                        .formatted((startTimeMillis - System.currentTimeMillis()) / 1_000, startTimeMillis / 1_000));
         long endTimeMillis = startTimeMillis + traffic.sumDurationSeconds() * 1_000L;
         var usage = new AtomicReference<ResourceUsage>();
         List<RunContext.Task> tasks = createTasks(scenario -> {
@@ -275,33 +404,22 @@ public final class BenchRun implements AutoCloseable {
             scenario.start();
         });
         tasks.add(() -> usage.set(UsageMonitor.measureInterval(listUsageSubjects(), startTimeMillis, endTimeMillis)));
-        if (options.share().index() == 0) {
+        if (isFirstWorker()) {
+            if (faultPlan != null) {
+                workers.publishValue(FAULT_INTERVAL, List.of(startTimeMillis, endTimeMillis));
+            }
             tasks.add(() -> {
                 sleepUntil(startTimeMillis);
                 faultSchedule.runFaults();
+                publishFault(null);
             });
+        } else {
+            tasks.add(this::followHealedFaults);
         }
-        tasks.add(() -> printProgress(startTimeMillis));
+        tasks.add(() -> ProgressPrinter.printWindows(
+                honestTraffic, workers, startTimeMillis, traffic.sumDurationSeconds(), options.progress()));
         context.runTasks(tasks);
         return Objects.requireNonNull(usage.get());
-    }
-
-    private void printProgress(long startTimeMillis) throws InterruptedException {
-        for (int end = PROGRESS_INTERVAL_SECONDS;
-                end < traffic.sumDurationSeconds();
-                end += PROGRESS_INTERVAL_SECONDS) {
-            sleepUntil(startTimeMillis + (end + 1) * 1_000L);
-            var window = new AttemptStatistics();
-            honestTraffic.collectSeconds(end - PROGRESS_INTERVAL_SECONDS, end).forEach(window::add);
-            options.progress()
-                    .accept("%4d s: %d accepted/s, success %.5f, p50 %.1f ms, p99 %.1f ms"
-                            .formatted(
-                                    end,
-                                    window.getAccepted() / PROGRESS_INTERVAL_SECONDS,
-                                    window.getSuccessRatio(),
-                                    window.getLatencyMillis(50),
-                                    window.getLatencyMillis(99)));
-        }
     }
 
     private List<UsageMonitor.Subject> listUsageSubjects() {
@@ -335,7 +453,15 @@ public final class BenchRun implements AutoCloseable {
         return tasks;
     }
 
-    private static void sleepUntil(long timeMillis) throws InterruptedException {
+    private boolean isFirstWorker() {
+        return options.share().index() == 0;
+    }
+
+    private static long getElapsedMillis(long startNanos) {
+        return (System.nanoTime() - startNanos) / 1_000_000;
+    }
+
+    static void sleepUntil(long timeMillis) throws InterruptedException {
         Thread.sleep(Math.max(0, timeMillis - System.currentTimeMillis()));
     }
 }

@@ -7,7 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.checker.history.NetworkFacts;
 import org.signonce.client.ledger.LedgerRouting;
@@ -25,8 +29,9 @@ import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.testkit.ledger.BlockingLedgerClient;
 import org.signonce.testkit.run.RunContext;
+import org.signonce.testkit.run.WorkerShare;
 
-/** Waits for settlement and copies the batches of a worker's ledger partitions into its history. */
+/** Waits for settlement and copies a worker's share of the ledger's batches into its history. */
 final class LedgerRecorder {
     /** Longer than a gateway's retry delay, so that an idle ledger means empty outboxes. */
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(3);
@@ -37,6 +42,9 @@ final class LedgerRecorder {
     private static final Duration MAX_BACKLOG_WAIT = Duration.ofMinutes(3);
     /** The checker's shortest deadline for a failed tap. */
     private static final Duration MIN_RETURN_WAIT = Duration.ofSeconds(15);
+
+    /** For all workers together. A partition refuses more than 32 open reads, and watchtowers need some of them. */
+    private static final int MAX_OPEN_READS_PER_PARTITION = 18;
 
     private final RunContext context;
     private final BlockingLedgerClient ledger;
@@ -49,11 +57,8 @@ final class LedgerRecorder {
         this.context = context;
         this.ledger = context.getLedger();
         this.directory = context.getDirectory();
-        this.partitions = IntStream.rangeClosed(
-                        directory.getLedgerPartitionIndex(context.getKeyRange().start()),
-                        directory.getLedgerPartitionIndex(context.getKeyRange().end() - 1))
-                .boxed()
-                .toList();
+        this.partitions =
+                IntStream.range(0, directory.ledgerPartitions().size()).boxed().toList();
     }
 
     /**
@@ -84,23 +89,38 @@ final class LedgerRecorder {
         ledger.awaitConfirmed(LedgerRouting.COORDINATOR_PARTITION, height);
     }
 
-    /** Records every sealed batch from the genesis on. The checker derives from the last one which are confirmed. */
-    void recordBatches(Path historyDirectory) throws IOException, InterruptedException {
-        long lastHeight = ledger.fetchSealedHeight();
-        createFacts().writeTo(historyDirectory);
+    /** Records this worker's share of the batches from {@code firstHeight} to {@code lastHeight}, which must be sealed. */
+    void recordBatches(long firstHeight, long lastHeight) throws InterruptedException {
+        WorkerShare share = context.getShare();
         List<RunContext.Task> tasks = new ArrayList<>();
-        tasks.add(() -> recordHeaders(lastHeight));
-        partitions.forEach(partition -> tasks.add(() -> recordPartition(partition, lastHeight)));
+        for (int partition : partitions) {
+            // Consecutive batches have similar sizes, so the workers take them in turn.
+            Queue<Long> heights = LongStream.rangeClosed(firstHeight, lastHeight)
+                    .filter(height -> (height + partition) % share.count() == share.index())
+                    .boxed()
+                    .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
+            for (int reader = Math.min(heights.size(), Math.max(1, MAX_OPEN_READS_PER_PARTITION / share.count()));
+                    reader > 0;
+                    reader--) {
+                String fileName = "ledger-%s-from-%s-%s".formatted(partition, firstHeight, reader);
+                tasks.add(() -> recordPartition(partition, heights, context.createHistoryWriter(fileName)));
+            }
+        }
         context.runTasks(tasks);
     }
 
-    /** Returns whether every gateway runs on this machine and has empty outboxes. */
+    /** Records the network's parameters, and on the first worker the headers. The checker derives from the last one which batches are confirmed. */
+    void recordNetwork(Path historyDirectory, long lastHeight) throws IOException, InterruptedException {
+        createFacts().writeTo(historyDirectory);
+        if (context.getShare().index() == 0) {
+            recordHeaders(lastHeight);
+        }
+    }
+
+    /** Returns whether every gateway answers and has empty outboxes. */
     private boolean areGatewaysDrained() {
         LocalCluster cluster = context.getCluster();
         for (NodeSpec gateway : cluster.getDeployment().listNodes(Role.GATEWAY)) {
-            if (cluster.findProcess(gateway).isEmpty()) {
-                return false;
-            }
             try {
                 JsonNode status = Json.parse(gateway.name(), NodeProbe.fetchPage(gateway, "/status"), JsonNode.class);
                 if (status.path("completion_entries").asLong()
@@ -135,10 +155,10 @@ final class LedgerRecorder {
         }
     }
 
-    private void recordPartition(int partition, long lastHeight) throws InterruptedException {
-        HistoryWriter history = context.createHistoryWriter("ledger-" + partition);
-        ledger.awaitSealed(partition, lastHeight);
-        for (long height = 1; height <= lastHeight; height++) {
+    private void recordPartition(int partition, Queue<Long> heights, HistoryWriter history)
+            throws InterruptedException {
+        for (Long height; (height = heights.poll()) != null; ) {
+            ledger.awaitSealed(partition, height);
             int cursor = 0;
             int pageIndex = 0;
             do {

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
@@ -40,6 +41,10 @@ public final class FaultSchedule implements AutoCloseable {
     private final FaultTargets targets;
     private final FaultController controller;
     private final NodeFaults nodeFaults;
+    private final RemoteNodeFaults remoteFaults;
+    /** Null if the nodes run on this machine, where their faults are drawn during the run. */
+    private final @Nullable FaultPlan plan;
+
     private final ShardChanges shardChanges;
     private final Consumer<FaultEvent> onHealed;
     private final Queue<RunContext.RunningTask> startedFaults = new ConcurrentLinkedQueue<>();
@@ -48,18 +53,28 @@ public final class FaultSchedule implements AutoCloseable {
     private final int durationSeconds;
     private long originNanos;
 
-    public FaultSchedule(RunContext context, Set<Integer> unreliableOperators, Consumer<FaultEvent> onHealed) {
+    public FaultSchedule(
+            RunContext context,
+            @Nullable FaultPlan plan,
+            Set<Integer> unreliableOperators,
+            Consumer<FaultEvent> onHealed) {
+        this.plan = plan;
         this.context = context;
         this.faults = context.getWorkload().faults();
-        this.targets = new FaultTargets(context.getCluster().getDeployment(), unreliableOperators);
+        this.targets = new FaultTargets(
+                context.getCluster().getDeployment(), context.getWorkload().sites(), unreliableOperators);
         this.controller = new FaultController(context.getCluster().getDeployment());
         this.nodeFaults = new NodeFaults(context.getCluster(), controller);
+        this.remoteFaults = new RemoteNodeFaults(context, controller);
         this.shardChanges = new ShardChanges(context.getCluster().getDeployment());
         this.onHealed = onHealed;
         this.durationSeconds = context.getWorkload().traffic().sumDurationSeconds();
         for (Action action : faults.listActions()) {
             if (action.node() != null) {
                 context.getCluster().getDeployment().getNode(action.node());
+            }
+            if (action.site() != null) {
+                targets.listSiteNodes(action.site(), action.role());
             }
         }
     }
@@ -90,6 +105,9 @@ public final class FaultSchedule implements AutoCloseable {
         for (FaultSpec.Sequence sequence : faults.random()) {
             SplittableRandom random = seeds.split();
             tasks.add(() -> runSequence(sequence, random));
+        }
+        if (plan != null) {
+            tasks.add(() -> startPlannedFaults(plan));
         }
         context.runTasks(tasks);
         for (RunContext.RunningTask fault : startedFaults) {
@@ -123,10 +141,10 @@ public final class FaultSchedule implements AutoCloseable {
 
     /** Waits for {@code atSeconds} and then for an admissible target; tries at least once, and until the measured interval ends. */
     private void startFaultAt(double atSeconds, Action action, SplittableRandom random) throws InterruptedException {
-        if (atSeconds >= durationSeconds) {
+        if (atSeconds >= durationSeconds || (plan != null && action.type().hitsNodes())) {
             return;
         }
-        Thread.sleep(Math.max(0, (long) ((atSeconds - getElapsedSeconds()) * 1_000)));
+        sleepUntil(atSeconds);
         if (action.type() == FaultType.ROLLING_RESTART) {
             runRollingRestart(action);
             return;
@@ -145,6 +163,25 @@ public final class FaultSchedule implements AutoCloseable {
             }
             Thread.sleep(TARGET_POLL_INTERVAL_MILLIS);
         } while (getElapsedSeconds() < durationSeconds);
+    }
+
+    private void startPlannedFaults(FaultPlan planned) throws InterruptedException {
+        for (FaultPlan.PlannedFault fault : planned.listFaults()) {
+            if (fault.startMillis() < durationSeconds * 1_000L) {
+                sleepUntil(fault.startMillis() / 1_000.0);
+                startedFaults.add(context.startTask(() -> runPlannedFault(fault)));
+            }
+        }
+    }
+
+    private void runPlannedFault(FaultPlan.PlannedFault fault) throws InterruptedException {
+        double startSeconds = getElapsedSeconds();
+        targets.markFaulty(fault.nodes());
+        List<NodeSpec> hitNodes = remoteFaults.runFault(fault.action(), fault.nodes());
+        targets.releaseNodes(fault.nodes());
+        if (!hitNodes.isEmpty()) {
+            recordEvent(fault.action(), hitNodes.stream().map(NodeSpec::name).toList(), startSeconds);
+        }
     }
 
     private void retireCommittee(Action action) throws InterruptedException {
@@ -206,7 +243,7 @@ public final class FaultSchedule implements AutoCloseable {
     private void runNodeFault(Action action, List<NodeSpec> nodes) throws IOException, InterruptedException {
         double startSeconds = getElapsedSeconds();
         nodeFaults.runFault(action, nodes);
-        if (nodes.getFirst().role() == Role.GUARANTOR && action.node() == null) {
+        if (nodes.getFirst().role() == Role.GUARANTOR && action.node() == null && action.site() == null) {
             shardChanges.waitUntilRepaired(nodes.getFirst().group());
         }
         targets.releaseNodes(nodes);
@@ -217,10 +254,20 @@ public final class FaultSchedule implements AutoCloseable {
         var event = new FaultEvent(action.type(), names, startSeconds, getElapsedSeconds());
         context.getProgress()
                 .accept("%6.1f s to %.1f s: %s of %s"
-                        .formatted(startSeconds, event.endSeconds(), action.type(), String.join(", ", names)));
+                        .formatted(
+                                startSeconds,
+                                event.endSeconds(),
+                                action.type(),
+                                action.site() == null
+                                        ? String.join(", ", names)
+                                        : "%d nodes in site %d".formatted(names.size(), action.site())));
         context.getCounters().increment("fault." + action.type());
         events.add(event);
         onHealed.accept(event);
+    }
+
+    private void sleepUntil(double atSeconds) throws InterruptedException {
+        Thread.sleep(Math.max(0, (long) ((atSeconds - getElapsedSeconds()) * 1_000)));
     }
 
     private double getElapsedSeconds() {

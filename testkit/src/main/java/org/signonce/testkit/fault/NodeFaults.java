@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -54,14 +53,10 @@ final class NodeFaults {
             case KILL -> cluster.killNode(node);
             case RESTART, ROLLING_RESTART -> cluster.stopNodes(List.of(node));
             case PAUSE, LEDGER_STALL -> cluster.pauseNode(node);
-            case POWER_LOSS -> controller.losePower(node);
-            case PARTITION -> controller.setIsolated(node, true);
-            case FULL_DISK -> controller.setDiskFull(node, true);
-            case SLOW_DISK -> controller.setSyncDelay(node, Duration.ofMillis(action.amountMillis()));
+            case POWER_LOSS, PARTITION, FULL_DISK, SLOW_DISK, CLOCK_STEP -> controller.applyFault(action, node);
             case EMPTY_DISK -> cluster.wipeNode(node);
             case OLD_DISK -> copyNodeDirectory(node);
             case DUPLICATE_PROCESS -> startDuplicate(node);
-            case CLOCK_STEP -> controller.stepWallClock(node, Duration.ofMillis(action.amountMillis()));
             case SHARD_SPLIT, SHARD_MERGE, SHARD_MOVE, RETIRE_COMMITTEE ->
                 throw new IllegalArgumentException(action.type() + " is not a node fault");
         }
@@ -71,15 +66,9 @@ final class NodeFaults {
         switch (action.type()) {
             case KILL, RESTART, ROLLING_RESTART, POWER_LOSS, FULL_DISK, EMPTY_DISK -> cluster.restartNode(node);
             case PAUSE, LEDGER_STALL -> cluster.resumeNode(node);
-            case PARTITION -> controller.setIsolated(node, false);
-            case SLOW_DISK -> controller.setSyncDelay(node, Duration.ZERO);
+            case PARTITION, SLOW_DISK, CLOCK_STEP -> controller.undoFault(action, node);
             case OLD_DISK -> restoreDataDirectory(node);
             case DUPLICATE_PROCESS -> Directories.deleteRecursively(deployment.getNodeDirectory(toCopy(node)));
-            case CLOCK_STEP -> {
-                if (action.durationMillis() > 0) {
-                    controller.stepWallClock(node, Duration.ofMillis(-action.amountMillis()));
-                }
-            }
             case SHARD_SPLIT, SHARD_MERGE, SHARD_MOVE, RETIRE_COMMITTEE ->
                 throw new IllegalArgumentException(action.type() + " is not a node fault");
         }

@@ -1,5 +1,7 @@
 package org.signonce.testkit.ledger;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.signonce.checker.ParallelTasks;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.protocol.api.ledger.Decision;
@@ -60,6 +63,16 @@ public final class BlockingLedgerClient {
             return result.get().getOrThrow();
         } catch (ExecutionException e) {
             throw new IllegalStateException("a ledger call did not complete", e);
+        }
+    }
+
+    /** Runs {@code calls} for each of {@code items}, at most {@code maxConcurrency} at a time, and throws the first failure. */
+    static <T> void runConcurrently(List<T> items, int maxConcurrency, ParallelTasks.Task<T> calls)
+            throws InterruptedException {
+        try {
+            ParallelTasks.runAll(items, maxConcurrency, calls);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

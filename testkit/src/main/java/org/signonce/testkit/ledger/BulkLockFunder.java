@@ -4,9 +4,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.signonce.protocol.Lock;
@@ -23,6 +25,9 @@ public final class BulkLockFunder {
     private static final int LOCKS_PER_OPERATION = Operation.FundLocks.MAX_LOCKS;
     private static final int LOCKS_PER_SUBMISSION = 16 * LOCKS_PER_OPERATION;
 
+    /** Each is about a megabyte. A few in flight hide the round trip and the ledger's commit. */
+    private static final int MAX_OPEN_SUBMISSIONS = 4;
+
     private final BlockingLedgerClient ledger;
     private final SigningKey issuerKey;
     private final NetworkId networkId;
@@ -38,29 +43,44 @@ public final class BulkLockFunder {
     /**
      * Issues the money, creates {@code count} locks and blocks until they are confirmed.
      *
-     * @param orders returns equal orders for equal indexes; the result calls it again instead of storing them
+     * @param orders is thread-safe and returns equal orders for equal indexes; the result calls it again instead of storing them
      */
     public FundedLocks fundLocks(int count, IntFunction<LockOrder> orders) throws InterruptedException {
         ProofStore proofs =
                 usesMerkleProofs ? new MerkleProofStore(ledger, count) : new SignedProofStore(ledger, count);
         var locks = new FundedLocks(networkId, count, orders, proofs);
-        Map<PartitionBatch, IntList> batches = new LinkedHashMap<>();
-        for (int start = 0; start < count; start += LOCKS_PER_SUBMISSION) {
+        Map<Integer, NavigableMap<Long, IntList>> lockIndexesByPartition = new TreeMap<>();
+        List<Integer> startIndexes = IntStream.iterate(0, start -> start < count, start -> start + LOCKS_PER_SUBMISSION)
+                .boxed()
+                .toList();
+        BlockingLedgerClient.runConcurrently(startIndexes, MAX_OPEN_SUBMISSIONS, start -> {
             List<LockOrder> submittedOrders = IntStream.range(start, Math.min(count, start + LOCKS_PER_SUBMISSION))
                     .mapToObj(orders)
                     .toList();
-            submitOrders(submittedOrders, start, locks, batches);
-        }
-        for (Map.Entry<PartitionBatch, IntList> batch : batches.entrySet()) {
-            ledger.awaitConfirmed(batch.getKey().partition(), batch.getKey().height());
-            proofs.fetchProofs(batch.getKey(), batch.getValue(), locks);
-        }
+            Map<PartitionBatch, IntList> batches = submitOrders(submittedOrders, start, locks);
+            synchronized (lockIndexesByPartition) {
+                batches.forEach((batch, lockIndexes) -> lockIndexesByPartition
+                        .computeIfAbsent(batch.partition(), _ -> new TreeMap<>())
+                        .computeIfAbsent(batch.height(), _ -> new IntArrayList())
+                        .addAll(lockIndexes));
+            }
+        });
+        // Each partition signs its proofs on one thread, so all must be busy at once.
+        BlockingLedgerClient.runConcurrently(
+                List.copyOf(lockIndexesByPartition.entrySet()),
+                ledger.getRouting().getPartitionCount(),
+                partition -> {
+                    for (Map.Entry<Long, IntList> batch : partition.getValue().entrySet()) {
+                        ledger.awaitConfirmed(partition.getKey(), batch.getKey());
+                        proofs.fetchProofs(
+                                new PartitionBatch(partition.getKey(), batch.getKey()), batch.getValue(), locks);
+                    }
+                });
         return locks;
     }
 
-    /** Each submission has a new funding account, which spreads the debits over the partitions. */
-    private void submitOrders(
-            List<LockOrder> orders, int firstIndex, FundedLocks locks, Map<PartitionBatch, IntList> batches)
+    /** Each submission has a new funding account, which spreads the debits over the partitions. Returns the lock indexes by the batch that creates them. */
+    private Map<PartitionBatch, IntList> submitOrders(List<LockOrder> orders, int firstIndex, FundedLocks locks)
             throws InterruptedException {
         SigningKey accountKey = SigningKey.generate(new SecureRandom());
         long totalAmount = orders.stream().mapToLong(LockOrder::amount).reduce(0, Math::addExact);
@@ -71,6 +91,7 @@ public final class BulkLockFunder {
             operations.add(ledger.signOperation(new Operation.FundLocks(chunk), accountKey));
         }
         List<Decision> decisions = ledger.submitOperations(operations);
+        Map<PartitionBatch, IntList> batches = new HashMap<>();
         int lockIndex = firstIndex;
         for (int index = 0; index < operations.size(); index++) {
             Decision decision = decisions.get(index);
@@ -85,5 +106,6 @@ public final class BulkLockFunder {
                         .add(lockIndex++);
             }
         }
+        return batches;
     }
 }

@@ -57,7 +57,7 @@ final class MerkleProofStore implements ProofStore {
     }
 
     /** Keeps the page if it holds a lock of {@code unprovenIndexes}, whose keys are the first words of lock IDs. */
-    private void addPage(LockIdPage page, SignedHeader header, Long2IntOpenHashMap unprovenIndexes) {
+    private synchronized void addPage(LockIdPage page, SignedHeader header, Long2IntOpenHashMap unprovenIndexes) {
         boolean isNeeded = false;
         for (int leafIndex = 0; leafIndex < page.lockIds().size(); leafIndex++) {
             int lockIndex = unprovenIndexes.remove(page.lockIds().get(leafIndex).word0());

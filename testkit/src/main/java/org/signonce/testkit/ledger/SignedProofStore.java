@@ -3,6 +3,7 @@ package org.signonce.testkit.ledger;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.signonce.protocol.LockProof;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -11,7 +12,9 @@ import org.signonce.protocol.crypto.Signature;
 
 /** The ledger's signatures of locks, as wallets hold them. */
 final class SignedProofStore implements ProofStore {
-    private static final int LOCKS_PER_CALL = 16 * LedgerMethods.MAX_LOCK_REFERENCES;
+    private static final int LOCKS_PER_CALL = LedgerMethods.MAX_LOCK_REFERENCES;
+    /** A partition signs one call's proofs in about 3 ms, so this many keep it busy across a round trip of 45 ms. */
+    private static final int MAX_OPEN_CALLS_PER_PARTITION = 16;
 
     private final BlockingLedgerClient ledger;
     private final long[] lockNumbers;
@@ -25,8 +28,10 @@ final class SignedProofStore implements ProofStore {
 
     @Override
     public void fetchProofs(PartitionBatch batch, IntList lockIndexes, FundedLocks locks) throws InterruptedException {
-        for (int start = 0; start < lockIndexes.size(); start += LOCKS_PER_CALL) {
-            IntList indexes = lockIndexes.subList(start, Math.min(lockIndexes.size(), start + LOCKS_PER_CALL));
+        List<IntList> calls = IntStream.iterate(0, start -> start < lockIndexes.size(), start -> start + LOCKS_PER_CALL)
+                .mapToObj(start -> lockIndexes.subList(start, Math.min(lockIndexes.size(), start + LOCKS_PER_CALL)))
+                .toList();
+        BlockingLedgerClient.runConcurrently(calls, MAX_OPEN_CALLS_PER_PARTITION, indexes -> {
             List<Hash> lockIds = indexes.intStream().mapToObj(locks::getLockId).toList();
             List<Optional<ProvenLock>> proven =
                     ledger.runCall((client, callback) -> client.proveLocks(batch.partition(), lockIds, callback));
@@ -41,7 +46,7 @@ final class SignedProofStore implements ProofStore {
                 System.arraycopy(
                         proof.signature().encode(), 0, signatures, lockIndex * Signature.BYTES, Signature.BYTES);
             }
-        }
+        });
     }
 
     @Override

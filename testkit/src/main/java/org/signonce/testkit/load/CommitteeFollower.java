@@ -23,16 +23,13 @@ final class CommitteeFollower {
         this.context = context;
     }
 
-    /** Does nothing on one of several workers, because a moved wallet would leave the key range that the worker checks. */
     void startPolling() {
-        if (context.getShare().count() == 1) {
-            context.startTask(() -> {
-                while (true) {
-                    pollRegistry();
-                    Thread.sleep(POLL_INTERVAL_MILLIS);
-                }
-            });
-        }
+        context.startTask(() -> {
+            while (true) {
+                pollRegistry();
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+            }
+        });
     }
 
     /** Returns the committee for the next locks of the wallet at {@code rank}. */

@@ -1,6 +1,5 @@
 package org.signonce.testkit.load;
 
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +22,6 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.crypto.Hash;
-import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.Signature;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Endpoint;
@@ -44,8 +42,7 @@ public final class FloodingTerminal implements Scenario {
 
     @Override
     public void prepare(RunContext context) throws InterruptedException {
-        NetworkId networkId = context.getDirectory().parameters().networkId();
-        var keys = new WalletKeys(networkId, Hash.createRandom(new SecureRandom()), context.getKeyRange(), 1);
+        var keys = WalletKeys.generate(context.getDirectory(), 1);
         long fallbackTimeMillis = context.getLedger().fetchTimeMillis()
                 + context.getWorkload().traffic().lockLifetimeMillis();
         var order = new LockOrder(new LockTerms(keys.getPublicKey(0), keys.getCommitteeId(0), fallbackTimeMillis), 1);

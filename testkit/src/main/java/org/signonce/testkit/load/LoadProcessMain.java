@@ -29,9 +29,9 @@ public final class LoadProcessMain {
         var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         var prepare = (LoadProcess.Prepare) parseRequest(Objects.requireNonNull(input.readLine()));
         Workload workload = WorkloadFile.parse("workload", prepare.workload(), WorkloadFile.Overrides.NONE);
-        // The start time arrives with a later request.
+
         var options =
-                new BenchOptions(prepare.runDirectory(), prepare.clusterDirectory(), prepare.worker(), 0L, _ -> {});
+                new BenchOptions(prepare.runDirectory(), prepare.clusterDirectory(), prepare.worker(), null, _ -> {});
         try (LocalCluster cluster = LocalCluster.attach(prepare.clusterDirectory());
                 var context = new RunContext(workload, options, cluster, "process-" + prepare.processIndex())) {
             context.runTasks(List.of(() -> {

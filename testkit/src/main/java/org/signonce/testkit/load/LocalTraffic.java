@@ -2,13 +2,11 @@ package org.signonce.testkit.load;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.process.WarmUp;
-import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SignatureSupport;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -42,10 +40,9 @@ final class LocalTraffic implements TrafficSource {
         NetworkId networkId = context.getDirectory().parameters().networkId();
         int walletCount = new WorkerShare(processIndex, layout.processCount())
                 .divideCount(context.getShare().divideCount(traffic.wallets().count()));
-        // The keys do not depend on the seed, so a repeated run on one cluster never meets its own earlier state.
-        var keys = new WalletKeys(networkId, Hash.createRandom(new SecureRandom()), context.getKeyRange(), walletCount);
-        this.funding = new WalletFunding(context, keys);
         SignatureSupport.warmUp();
+        WalletKeys keys = WalletKeys.generate(context.getDirectory(), walletCount);
+        this.funding = new WalletFunding(context, keys);
         if (traffic.warmupSeconds() == 0 && traffic.findMaxRatePerSecond() >= MIN_RATE_FOR_WARM_UP) {
             warmUpGenerator();
         }

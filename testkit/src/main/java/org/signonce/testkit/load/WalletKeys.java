@@ -1,12 +1,10 @@
 package org.signonce.testkit.load;
 
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.signonce.ed25519.VariableTimeSigner;
-import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
@@ -15,56 +13,56 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.Signature;
 import org.signonce.protocol.crypto.SignatureSupport;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.directory.NetworkDirectory;
 
 /**
- * The keys of wallets whose partition keys lie in one range, at 44 bytes per wallet. Private keys are derived from one
+ * The keys of wallets that are spread over all partition keys, at 40 bytes per wallet. Private keys are derived from one
  * secret on demand. Immutable.
  */
 public final class WalletKeys {
     private static final Domain DOMAIN = new Domain("bench/wallet");
-    private static final int MAX_CHUNK_SIZE = 65_536;
+    private static final int CHUNK_SIZE = 1_024;
     private static final int MAX_COUNT = Integer.MAX_VALUE / Hash.BYTES;
 
     private static final ThreadLocal<VariableTimeSigner> SIGNER =
             ThreadLocal.withInitial(() -> new VariableTimeSigner());
 
-    private record Candidate(int number, PublicKey publicKey, long partitionKey) {}
-
     private final NetworkId networkId;
     private final Hash secret;
-    private final int[] candidateNumbers;
+
     private final long[] partitionKeys;
     private final byte[] publicKeys;
 
-    /** Generates keys on all cores and keeps the first {@code count} that fall in {@code range}. */
-    public WalletKeys(NetworkId networkId, Hash secret, KeyRange range, int count) {
+    /** Generates keys on all cores. Consecutive wallets cycle through the first {@code committeeCount} committees. */
+    public WalletKeys(NetworkId networkId, Hash secret, int committeeCount, int count) {
         if (count < 1 || count > MAX_COUNT) {
             throw new IllegalArgumentException("a worker needs 1 to %d wallets, got %d".formatted(MAX_COUNT, count));
         }
         this.networkId = networkId;
         this.secret = secret;
-        this.candidateNumbers = new int[count];
+
         this.partitionKeys = new long[count];
         this.publicKeys = new byte[count * Hash.BYTES];
-        int chunkSize = Math.clamp(count, 64, MAX_CHUNK_SIZE);
-        int walletIndex = 0;
-        for (int firstNumber = 0; walletIndex < count; firstNumber += chunkSize) {
-            List<Candidate> candidates = IntStream.range(firstNumber, Math.addExact(firstNumber, chunkSize))
-                    .parallel()
-                    .mapToObj(number -> createCandidate(number, range))
-                    .filter(Objects::nonNull)
-                    .toList();
-            for (Candidate candidate : candidates.subList(0, Math.min(candidates.size(), count - walletIndex))) {
-                candidateNumbers[walletIndex] = candidate.number();
-                partitionKeys[walletIndex] = candidate.partitionKey();
-                candidate.publicKey().point().copyTo(publicKeys, walletIndex * Hash.BYTES);
-                walletIndex++;
+        IntStream.range(0, Math.ceilDiv(count, CHUNK_SIZE)).parallel().forEach(chunkIndex -> {
+            int walletIndex = chunkIndex * CHUNK_SIZE;
+            for (PublicKey key : derivePublicKeys(walletIndex, Math.min(count, walletIndex + CHUNK_SIZE))) {
+                partitionKeys[walletIndex] = PartitionKey.compute(networkId, walletIndex % committeeCount, key);
+                key.point().copyTo(publicKeys, walletIndex++ * Hash.BYTES);
             }
-        }
+        });
+    }
+
+    /** The keys depend on no seed, so no two workers share one, and a repeated run never meets its own earlier state. */
+    public static WalletKeys generate(NetworkDirectory directory, int count) {
+        return new WalletKeys(
+                directory.parameters().networkId(),
+                Hash.createRandom(new SecureRandom()),
+                directory.committees().size(),
+                count);
     }
 
     public int getCount() {
-        return candidateNumbers.length;
+        return partitionKeys.length;
     }
 
     public PublicKey getPublicKey(int walletIndex) {
@@ -80,7 +78,7 @@ public final class WalletKeys {
     }
 
     public SigningKey deriveSigningKey(int walletIndex) {
-        return deriveCandidateKey(candidateNumbers[walletIndex]);
+        return SigningKey.fromSeed(deriveSeed(walletIndex).encode());
     }
 
     /** Signs several times faster than a key from {@link #deriveSigningKey}, but not in constant time nor deterministically. */
@@ -89,10 +87,7 @@ public final class WalletKeys {
             return deriveSigningKey(walletIndex).sign(digest);
         }
         VariableTimeSigner.Result result = SIGNER.get()
-                .sign(
-                        deriveSeed(candidateNumbers[walletIndex]),
-                        Hash.fromBytes(publicKeys, walletIndex * Hash.BYTES),
-                        digest);
+                .sign(deriveSeed(walletIndex), Hash.fromBytes(publicKeys, walletIndex * Hash.BYTES), digest);
         return new Signature(Hash.copyOf(result.commitment()), Hash.copyOf(result.scalar()));
     }
 
@@ -122,19 +117,20 @@ public final class WalletKeys {
                 .toList();
     }
 
-    private @Nullable Candidate createCandidate(int number, KeyRange range) {
-        int firstCommitteeId = PartitionKey.getCommitteeId(range.start());
-        int committeeCount = PartitionKey.getCommitteeId(range.end() - 1) - firstCommitteeId + 1;
-        PublicKey publicKey = deriveCandidateKey(number).getPublicKey();
-        long partitionKey = PartitionKey.compute(networkId, firstCommitteeId + number % committeeCount, publicKey);
-        return range.contains(partitionKey) ? new Candidate(number, publicKey, partitionKey) : null;
+    private List<PublicKey> derivePublicKeys(int startIndex, int endIndex) {
+        if (!SignatureSupport.requestVectorCode(endIndex - startIndex)) {
+            return IntStream.range(startIndex, endIndex)
+                    .mapToObj(index -> deriveSigningKey(index).getPublicKey())
+                    .toList();
+        }
+        List<Hash> seeds =
+                IntStream.range(startIndex, endIndex).mapToObj(this::deriveSeed).toList();
+        return SIGNER.get().derivePublicKeys(seeds).stream()
+                .map(point -> new PublicKey(Hash.copyOf(point)))
+                .toList();
     }
 
-    private SigningKey deriveCandidateKey(int number) {
-        return SigningKey.fromSeed(deriveSeed(number).encode());
-    }
-
-    private Hash deriveSeed(int number) {
-        return networkId.hash(DOMAIN, secret, new Hash(0, 0, 0, number));
+    private Hash deriveSeed(int walletIndex) {
+        return networkId.hash(DOMAIN, secret, new Hash(0, 0, 0, walletIndex));
     }
 }

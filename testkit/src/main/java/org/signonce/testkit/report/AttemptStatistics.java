@@ -37,6 +37,12 @@ public final class AttemptStatistics {
         return sums;
     }
 
+    public static AttemptStatistics sumAll(List<AttemptStatistics> parts) {
+        var sum = new AttemptStatistics();
+        parts.forEach(sum::add);
+        return sum;
+    }
+
     public void recordAttempt() {
         attempted++;
     }

@@ -44,6 +44,7 @@ public record BenchReport(
         Map<String, Long> maxResidentBytes,
         Map<String, Long> counters,
         List<Phase> phases,
+        Map<String, Site> sites,
         @JsonProperty("start_time_ms") long startTimeMillis,
         List<FaultEvent> faults,
         List<Second> timeSeries) {
@@ -73,6 +74,9 @@ public record BenchReport(
             double successRatio,
             double minWindowSuccessRatio,
             @JsonProperty("latency_ms") Latency latencyMillis) {}
+
+    /** The attempts at the terminals of one site; {@code successRatios} has one for each second. */
+    public record Site(double successRatio, double minWindowSuccessRatio, List<Double> successRatios) {}
 
     /** The attempts that were scheduled in one second of the measured interval. */
     public record Second(

@@ -74,7 +74,7 @@ public final class ReportBuilder {
                 total.getTimedOut(),
                 roundToTenth((double) total.getAccepted() / seconds.size()),
                 total.getSuccessRatio(),
-                findMinWindowSuccessRatio(0, seconds.size()),
+                findMinWindowSuccessRatio(seconds),
                 BenchReport.Latency.of(total),
                 divideByTransfers(usage.cpuMicros()),
                 roundToTenth(workers.stream()
@@ -109,6 +109,7 @@ public final class ReportBuilder {
                 usage.maxResidentBytes(),
                 listReportedCounters(),
                 summarizePhases(),
+                summarizeSites(),
                 workers.getFirst().startTimeMillis(),
                 faults,
                 seconds.stream()
@@ -194,36 +195,58 @@ public final class ReportBuilder {
     }
 
     /** Considers a window starting at every second; an interval shorter than a window is one window. */
-    private double findMinWindowSuccessRatio(int startSecond, int secondCount) {
-        int windowSeconds = Math.min(WINDOW_SECONDS, secondCount);
+    private static double findMinWindowSuccessRatio(List<AttemptStatistics> interval) {
+        int windowSeconds = Math.min(WINDOW_SECONDS, interval.size());
         double minRatio = 1;
-        for (int start = startSecond; start + windowSeconds <= startSecond + secondCount; start++) {
-            minRatio = Math.min(minRatio, sumSeconds(start, windowSeconds).getSuccessRatio());
+        for (int start = 0; start + windowSeconds <= interval.size(); start++) {
+            minRatio = Math.min(
+                    minRatio,
+                    AttemptStatistics.sumAll(interval.subList(start, start + windowSeconds))
+                            .getSuccessRatio());
         }
         return minRatio;
+    }
+
+    private Map<String, BenchReport.Site> summarizeSites() {
+        Map<String, List<List<AttemptStatistics>>> workerSecondsBySite = new TreeMap<>();
+        for (WorkerResult worker : workers) {
+            if (worker.site() != null) {
+                workerSecondsBySite
+                        .computeIfAbsent(worker.site(), _ -> new ArrayList<>())
+                        .add(worker.seconds());
+            }
+        }
+        Map<String, BenchReport.Site> sites = new TreeMap<>();
+        workerSecondsBySite.forEach((site, workerSeconds) -> {
+            List<AttemptStatistics> siteSeconds = AttemptStatistics.sumSeconds(workerSeconds);
+            sites.put(
+                    site,
+                    new BenchReport.Site(
+                            AttemptStatistics.sumAll(siteSeconds).getSuccessRatio(),
+                            findMinWindowSuccessRatio(siteSeconds),
+                            siteSeconds.stream()
+                                    .map(AttemptStatistics::getSuccessRatio)
+                                    .toList()));
+        });
+        return sites;
     }
 
     private List<BenchReport.Phase> summarizePhases() {
         List<BenchReport.Phase> summaries = new ArrayList<>();
         int startSecond = 0;
         for (TrafficSpec.Phase phase : workers.getFirst().phases()) {
-            AttemptStatistics statistics = sumSeconds(startSecond, phase.durationSeconds());
+            List<AttemptStatistics> phaseSeconds = seconds.subList(startSecond, startSecond + phase.durationSeconds());
+            AttemptStatistics statistics = AttemptStatistics.sumAll(phaseSeconds);
             summaries.add(new BenchReport.Phase(
                     roundToTenth(phase.ratePerSecond()),
                     phase.durationSeconds(),
                     roundToTenth((double) statistics.getAcceptedInTime() / phase.durationSeconds()),
                     statistics.getSuccessRatio(),
-                    findMinWindowSuccessRatio(startSecond, phase.durationSeconds()),
+                    findMinWindowSuccessRatio(phaseSeconds),
                     BenchReport.Latency.of(statistics)));
             startSecond += phase.durationSeconds();
         }
         return summaries;
-    }
-
-    private AttemptStatistics sumSeconds(int startSecond, int secondCount) {
-        var sum = new AttemptStatistics();
-        seconds.subList(startSecond, startSecond + secondCount).forEach(sum::add);
-        return sum;
     }
 
     private Map<String, Double> divideByTransfers(Map<String, Long> valuesByRole) {

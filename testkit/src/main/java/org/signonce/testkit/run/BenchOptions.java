@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runDirectory an empty or missing directory for the private cluster, the terminals' logs and the history
  * @param existingCluster the directory of a running cluster, or null to start a private one
- * @param startTimeMillis the Unix time at which the measured interval begins, or null for as soon as possible
+ * @param startTimeMillis the Unix time at which the measured interval begins, or null for as soon as all workers are ready
  */
 public record BenchOptions(
         Path runDirectory,
@@ -19,8 +19,8 @@ public record BenchOptions(
         Consumer<String> progress) {
 
     public BenchOptions {
-        if (share.count() > 1 && (existingCluster == null || startTimeMillis == null)) {
-            throw new IllegalArgumentException("several workers need an existing cluster and a common start time");
+        if (share.count() > 1 && existingCluster == null) {
+            throw new IllegalArgumentException("several workers need an existing cluster");
         }
     }
 

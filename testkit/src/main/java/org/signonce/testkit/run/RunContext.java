@@ -12,7 +12,6 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.signonce.checker.history.HistoryWriter;
 import org.signonce.cluster.local.LocalCluster;
-import org.signonce.protocol.KeyRange;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.EnvironmentBuilder;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -85,11 +84,6 @@ public final class RunContext implements AutoCloseable {
 
     public WorkerShare getShare() {
         return options.share();
-    }
-
-    /** Returns the partition keys that this worker's wallets must have; it checks only their ledger partitions. */
-    public KeyRange getKeyRange() {
-        return options.share().getKeyRange(directory.committees().size());
     }
 
     public BlockingLedgerClient getLedger() {

@@ -9,6 +9,11 @@ import org.signonce.testkit.report.FaultEvent;
  * through {@link RunContext#getCounters} and {@link RunContext#createHistoryWriter}.
  */
 public interface Scenario {
+    /** Returns false for an observer of the whole network, which runs only on the first worker. */
+    default boolean runsOnEveryWorker() {
+        return true;
+    }
+
     /** Runs before a private cluster's nodes start, and not at all for an existing cluster. */
     default void configureCluster(RunContext context) throws Exception {}
 

@@ -1,9 +1,6 @@
 package org.signonce.testkit.run;
 
-import org.signonce.protocol.KeyRange;
-import org.signonce.protocol.PartitionKey;
-
-/** One of {@code count} load generator processes. Each owns an equal contiguous range of partition keys. */
+/** One of {@code count} load generator processes. Each has an equal part of the wallets, the terminals and the rate. */
 public record WorkerShare(int index, int count) {
     private static final int MAX_COUNT = 4_096;
 
@@ -12,11 +9,6 @@ public record WorkerShare(int index, int count) {
             throw new IllegalArgumentException("expected 0 <= worker index < worker count <= %d, got %d and %d"
                     .formatted(MAX_COUNT, index, count));
         }
-    }
-
-    public KeyRange getKeyRange(int committeeCount) {
-        long keyCount = committeeCount * PartitionKey.HASH_COUNT;
-        return new KeyRange(Math.ceilDiv(keyCount * index, count), Math.ceilDiv(keyCount * (index + 1), count));
     }
 
     /** Returns the sum of the earlier workers' parts of {@code total}. */

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.Role;
 
 /** The faults of a workload. docs/workloads.md describes every key. */
-public record FaultSpec(List<Timed> timed, List<Sequence> random) {
+public record FaultSpec(
+        List<Timed> timed, List<Sequence> random, @Nullable Long recoveryMillis) {
+    private static final long DEFAULT_RECOVERY_MILLIS = 60_000;
     private static final long MAX_MILLIS = 7 * 86_400_000L;
 
     /**
@@ -17,6 +19,7 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
      * @param role the role from which a node is drawn; null means the guarantors, the ledger for a stall, or
      *     every role for a rolling restart
      * @param node the name of the node, instead of a drawn one
+     * @param site the index of a site; the fault then hits all its nodes, or all that have {@code role}
      * @param wholeGroup whether the fault hits every node of the operator, ledger partition or gateway group
      * @param amountMillis the size of a clock step, or the delay of each sync of a slow disk
      */
@@ -24,6 +27,7 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
             FaultType type,
             @Nullable Role role,
             @Nullable String node,
+            @Nullable Integer site,
             boolean wholeGroup,
             long durationMillis,
             long amountMillis) {
@@ -38,6 +42,18 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
             if ((type == FaultType.ROLLING_RESTART || type == FaultType.RETIRE_COMMITTEE)
                     && (node != null || wholeGroup)) {
                 throw new IllegalArgumentException("node and whole_group are not supported for type " + type);
+            }
+            if (site != null) {
+                requireRange("site", site, 0, 63);
+                if (node != null || wholeGroup) {
+                    throw new IllegalArgumentException("site excludes node and whole_group");
+                }
+                if (!type.hitsNodes()
+                        || type.isDataLoss()
+                        || type == FaultType.ROLLING_RESTART
+                        || type == FaultType.LEDGER_STALL) {
+                    throw new IllegalArgumentException("site is not supported for type " + type);
+                }
             }
             requireRange("duration_millis", durationMillis, 0, MAX_MILLIS);
             requireRange("amount_millis", amountMillis, type == FaultType.CLOCK_STEP ? -MAX_MILLIS : 0, MAX_MILLIS);
@@ -81,6 +97,18 @@ public record FaultSpec(List<Timed> timed, List<Sequence> random) {
     public FaultSpec {
         timed = timed == null ? List.of() : List.copyOf(timed);
         random = random == null ? List.of() : List.copyOf(random);
+        if (recoveryMillis != null) {
+            requireRange("recovery_millis", recoveryMillis, 0, MAX_MILLIS);
+        }
+    }
+
+    /** Returns how long a node still counts as faulty after its fault, where the faults are drawn before the run. */
+    public long getRecoveryMillis() {
+        return recoveryMillis == null ? DEFAULT_RECOVERY_MILLIS : recoveryMillis;
+    }
+
+    public boolean hasNodeFaults() {
+        return listActions().stream().anyMatch(action -> action.type().hitsNodes());
     }
 
     public boolean needsWrappedNodes() {

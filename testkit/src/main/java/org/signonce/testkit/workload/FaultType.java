@@ -28,6 +28,11 @@ public enum FaultType {
         return this == SHARD_SPLIT || this == SHARD_MERGE || this == SHARD_MOVE;
     }
 
+    /** Returns whether it hits the processes of nodes, and is no administrator's or issuer's request. */
+    public boolean hitsNodes() {
+        return !isReconfiguration() && this != RETIRE_COMMITTEE;
+    }
+
     /** Returns whether the node loses data that it had made durable. */
     public boolean isDataLoss() {
         return this == EMPTY_DISK || this == OLD_DISK;

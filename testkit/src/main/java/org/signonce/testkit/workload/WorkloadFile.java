@@ -56,7 +56,7 @@ public final class WorkloadFile {
                     replacePhases(traffic, scalePhases(traffic, overrides)),
                     CheatingSpec.parse(sourceName + ": cheating", toSection(sections.cheating())),
                     Objects.requireNonNullElse(sections.operators(), List.of()),
-                    Objects.requireNonNullElse(sections.faults(), new FaultSpec(List.of(), List.of())),
+                    Objects.requireNonNullElse(sections.faults(), new FaultSpec(List.of(), List.of(), null)),
                     Boolean.TRUE.equals(sections.measureLiveHeap()));
         } catch (IllegalArgumentException e) {
             throw new ConfigException(sourceName + ": " + e.getMessage(), e);

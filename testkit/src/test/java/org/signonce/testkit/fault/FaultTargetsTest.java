@@ -15,6 +15,7 @@ import org.signonce.cluster.Role;
 import org.signonce.cluster.Topology;
 import org.signonce.testkit.workload.FaultSpec.Action;
 import org.signonce.testkit.workload.FaultType;
+import org.signonce.testkit.workload.SiteSpec;
 
 class FaultTargetsTest {
     private final SplittableRandom random = new SplittableRandom(1);
@@ -49,16 +50,39 @@ class FaultTargetsTest {
     @Test
     void letsANamedNodeTakeAwayTheQuorumButNotFailTwice() {
         FaultTargets targets = createTargets(Topology.builder().build(), Set.of(0, 1));
-        var action = new Action(FaultType.KILL, null, "operator-2-0", /* wholeGroup= */ true, 0, 0);
+        var action = new Action(FaultType.KILL, null, "operator-2-0", null, /* wholeGroup= */ true, 0, 0);
 
         assertThat(targets.acquireNodes(action, random).orElseThrow()).hasSize(4);
         assertThat(targets.acquireNodes(action, random)).isEmpty();
     }
 
+    @Test
+    void anEmulatedSiteHasWholeOperatorsAndOneGatewayOfEachGroup() {
+        Topology topology =
+                Topology.builder().nodesPerOperator(1).gatewayGroups(2).build();
+        List<NodeSpec> nodes = NodeLayout.assignLoopbackPorts(topology, nodeIndex -> 20_000);
+        var targets =
+                new FaultTargets(new Deployment(Path.of("unused"), topology, nodes), new SiteSpec(3, 0), Set.of());
+        var action = new Action(FaultType.KILL, null, null, 1, false, 0, 0);
+
+        assertThat(targets.acquireNodes(action, random).orElseThrow())
+                .extracting(NodeSpec::name)
+                .containsExactly(
+                        "operator-1-0",
+                        "operator-4-0",
+                        "ledger-0-1",
+                        "ledger-1-0",
+                        "gateway-0-1",
+                        "gateway-1-0",
+                        "watchtower-1");
+        assertThat(targets.acquireNodes(action, random)).isEmpty();
+        assertThat(targets.listSiteNodes(1, Role.GATEWAY)).hasSize(2);
+    }
+
     private List<NodeSpec> acquireAllNodes(FaultTargets targets, Role role) {
         List<NodeSpec> nodes = new ArrayList<>();
         for (int attempt = 0; attempt < 100; attempt++) {
-            targets.acquireNodes(new Action(FaultType.KILL, role, null, false, 0, 0), random)
+            targets.acquireNodes(new Action(FaultType.KILL, role, null, null, false, 0, 0), random)
                     .ifPresent(nodes::addAll);
         }
         return nodes;
@@ -66,6 +90,7 @@ class FaultTargetsTest {
 
     private static FaultTargets createTargets(Topology topology, Set<Integer> unreliableOperators) {
         List<NodeSpec> nodes = NodeLayout.assignLoopbackPorts(topology, nodeIndex -> 20_000);
-        return new FaultTargets(new Deployment(Path.of("unused"), topology, nodes), unreliableOperators);
+        return new FaultTargets(
+                new Deployment(Path.of("unused"), topology, nodes), SiteSpec.SINGLE, unreliableOperators);
     }
 }

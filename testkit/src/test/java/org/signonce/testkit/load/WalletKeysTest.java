@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -16,22 +15,47 @@ class WalletKeysTest {
     private static final NetworkId NETWORK_ID = new NetworkId(new Hash(1, 2, 3, 4));
 
     @Test
-    void workersDivideTheKeySpaceAndTheWalletsWithoutGaps() {
-        long nextStart = 0;
+    void workersDivideTheWalletsWithoutGaps() {
         int walletCount = 0;
         for (int index = 0; index < 7; index++) {
             var share = new WorkerShare(index, 7);
-            assertThat(share.getKeyRange(3).start()).isEqualTo(nextStart);
-            nextStart = share.getKeyRange(3).end();
+            assertThat(share.findFirstIndex(100)).isEqualTo(walletCount);
             walletCount += share.divideCount(100);
         }
-        assertThat(nextStart).isEqualTo(3 * PartitionKey.HASH_COUNT);
+
         assertThat(walletCount).isEqualTo(100);
     }
 
     @Test
+    void theWalletsOfEachLoadThreadCoverEveryKeyRange() {
+        var keys = new WalletKeys(NETWORK_ID, Hash.ZERO, 2, 3_000);
+
+        assertThat(keys.divideEvenly(6))
+                .allSatisfy(group -> assertThat(Arrays.stream(group)
+                                .mapToLong(index -> PartitionKey.compute(
+                                                NETWORK_ID, keys.getCommitteeId(index), keys.getPublicKey(index))
+                                        / (PartitionKey.HASH_COUNT / 8))
+                                .distinct())
+                        .hasSize(16));
+    }
+
+    @Test
+    void derivesTheStandardPublicKeysBetweenSignatures() {
+        SignatureSupport.warmUp();
+        for (int count : List.of(1, 63, 64, 65, 1_024, 1_025)) {
+            var keys = new WalletKeys(NETWORK_ID, new Hash(count, 0, 0, 0), 1, count);
+            for (int index = 0; index < count; index++) {
+                assertThat(keys.getPublicKey(index))
+                        .isEqualTo(keys.deriveSigningKey(index).getPublicKey());
+            }
+            assertThat(keys.getPublicKey(0).verify(Hash.ZERO, keys.signDigest(0, Hash.ZERO)))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void eachWalletSignsWithItsOwnKeyBeforeAndAfterTheWarmUp() {
-        var keys = new WalletKeys(NETWORK_ID, Hash.ZERO, new WorkerShare(1, 3).getKeyRange(2), 90);
+        var keys = new WalletKeys(NETWORK_ID, Hash.ZERO, 2, 90);
         for (int round = 0; round < 2; round++) {
             for (int index = 0; index < keys.getCount(); index++) {
                 Hash digest = new Hash(round, index, 0, 0);
@@ -43,13 +67,12 @@ class WalletKeysTest {
     }
 
     @Test
-    void groupsHaveAscendingKeysInsideARangeThatSpansTwoCommittees() {
-        KeyRange range = new WorkerShare(1, 3).getKeyRange(2);
-        var keys = new WalletKeys(NETWORK_ID, Hash.ZERO, range, 90);
+    void groupsHaveAscendingKeysAcrossTwoCommittees() {
+        var keys = new WalletKeys(NETWORK_ID, Hash.ZERO, 2, 90);
 
         List<int[]> groups = keys.divideByPartitionKey(3);
 
-        long previousMax = range.start() - 1;
+        long previousMax = -1;
         for (int[] group : groups) {
             var partitionKeys = Arrays.stream(group)
                     .mapToLong(index -> PartitionKey.compute(
@@ -61,6 +84,6 @@ class WalletKeysTest {
             assertThat(partitionKeys.getMin()).isGreaterThan(previousMax);
             previousMax = partitionKeys.getMax();
         }
-        assertThat(previousMax).isLessThan(range.end());
+        assertThat(previousMax).isLessThan(2 * PartitionKey.HASH_COUNT);
     }
 }

@@ -60,6 +60,25 @@ class ReportBuilderTest {
     }
 
     @Test
+    void reportsTheSuccessOfEachSitesTerminals() {
+        List<WorkerResult> results = List.of(createResult(0, 3), createResult(1, 3), createResult(2, 3));
+        results.get(2).seconds().get(5).recordAttempt();
+
+        BenchReport report = new ReportBuilder(
+                        results.stream().map(ReportBuilderTest::copyThroughJson).toList())
+                .buildReport(List.of(), List.of());
+
+        assertThat(report.sites())
+                .extractingByKey("west")
+                .extracting(BenchReport.Site::minWindowSuccessRatio)
+                .isEqualTo(1.0);
+        assertThat(report.sites()).hasEntrySatisfying("east", site -> {
+            assertThat(site.minWindowSuccessRatio()).isEqualTo(20 / 21.0);
+            assertThat(site.successRatios().subList(4, 7)).containsExactly(1.0, 2 / 3.0, 1.0);
+        });
+    }
+
+    @Test
     void rejectsARunWithAMissingWorker() {
         assertThatThrownBy(() -> new ReportBuilder(List.of(createResult(0, 3), createResult(2, 3))))
                 .hasMessageContaining("each of 3 workers, got indexes [0, 2]");
@@ -81,6 +100,7 @@ class ReportBuilderTest {
                 WorkerResult.VERSION,
                 workerIndex,
                 workerCount,
+                workerIndex % 2 == 0 ? "east" : "west",
                 0,
                 seconds,
                 List.of(new Phase(2, 10), new Phase(2, 20)),

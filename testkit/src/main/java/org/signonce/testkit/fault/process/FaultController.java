@@ -12,6 +12,8 @@ import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.testkit.workload.FaultSpec.Action;
+import org.signonce.testkit.workload.FaultType;
 
 /**
  * Injects faults into nodes that run {@link FaultyNodeMain}. A restart clears a node's faults. The methods are
@@ -25,6 +27,29 @@ public final class FaultController implements AutoCloseable {
 
     public FaultController(Deployment deployment) {
         this.deployment = deployment;
+    }
+
+    /** Starts a fault whose type {@linkplain FaultType#needsWrappedNode needs the wrapper}. */
+    public void applyFault(Action action, NodeSpec node) {
+        switch (action.type()) {
+            case POWER_LOSS -> losePower(node);
+            case PARTITION -> setIsolated(node, true);
+            case FULL_DISK -> setDiskFull(node, true);
+            case SLOW_DISK -> setSyncDelay(node, Duration.ofMillis(action.amountMillis()));
+            case CLOCK_STEP -> stepWallClock(node, Duration.ofMillis(action.amountMillis()));
+            default -> throw new IllegalArgumentException(action.type() + " is not applied inside a node");
+        }
+    }
+
+    /** Ends a fault of {@link #applyFault}, unless that takes a restart. */
+    public void undoFault(Action action, NodeSpec node) {
+        if (action.type() == FaultType.PARTITION) {
+            setIsolated(node, false);
+        } else if (action.type() == FaultType.SLOW_DISK) {
+            setSyncDelay(node, Duration.ZERO);
+        } else if (action.type() == FaultType.CLOCK_STEP && action.durationMillis() > 0) {
+            stepWallClock(node, Duration.ofMillis(-action.amountMillis()));
+        }
     }
 
     /** Drops all RPC traffic from and to the node. Its HTTP ports and shard map consensus stay reachable. */
