@@ -3,6 +3,7 @@ package org.signonce.cluster;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -70,6 +71,14 @@ public final class NodeLayout {
             nodes.add(createNode(node.role(), node.group(), node.index(), host, port));
         }
         return nodes;
+    }
+
+    /** Orders {@code nodes} by {@link Role#getUpgradeStep}, with the ledger's mirrors first. The sort is stable. */
+    public static List<NodeSpec> sortForUpgrade(List<NodeSpec> nodes) {
+        return nodes.stream()
+                .sorted(Comparator.comparingInt((NodeSpec node) -> node.role().getUpgradeStep())
+                        .thenComparing(node -> node.role() == Role.LEDGER && node.index() == 0))
+                .toList();
     }
 
     /** Returns one node of an independent operator for each entry of {@code hosts}. */

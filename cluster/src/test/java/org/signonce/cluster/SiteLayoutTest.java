@@ -66,6 +66,33 @@ class SiteLayoutTest {
                 .containsEntry("member_sites", List.of("site0", "site1", "site0"));
     }
 
+    @Test
+    void upgradeStartsWithTheLedgersMirrorsAndEndsWithTheGateways() {
+        Deployment deployment = createDeployment(
+                Topology.builder()
+                        .operators(3)
+                        .nodesPerOperator(1)
+                        .ledgerPartitions(2)
+                        .watchtowers(1),
+                3,
+                1);
+
+        assertThat(NodeLayout.sortForUpgrade(deployment.nodes()))
+                .extracting(NodeSpec::name)
+                .containsExactly(
+                        "ledger-0-1",
+                        "ledger-1-1",
+                        "ledger-0-0",
+                        "ledger-1-0",
+                        "operator-0-0",
+                        "operator-1-0",
+                        "operator-2-0",
+                        "watchtower-0",
+                        "gateway-0-0",
+                        "gateway-0-1",
+                        "gateway-0-2");
+    }
+
     private Deployment createDeployment(Topology.Builder builder, int siteCount, int hostsPerSite) {
         List<HostList.Host> hosts = IntStream.range(0, siteCount * hostsPerSite)
                 .mapToObj(index ->

@@ -9,7 +9,11 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.signonce.client.Wallet;
+import org.signonce.cluster.Deployment;
 import org.signonce.cluster.Directories;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.crypto.PublicKey;
 
 /** A release from which a network upgrades, built from the git history. Test JVMs share one build under {@code target}. */
 record Release(String version, String commit) {
@@ -46,6 +50,27 @@ record Release(String version, String commit) {
                 workingDirectory,
                 Stream.concat(Stream.of(directory().resolve("signonce")), Stream.of(arguments))
                         .toArray());
+    }
+
+    /** Creates a merchant, and writes the API key of its first terminal to {@code terminal.key} in {@code directory}. */
+    GatewayCredential createTerminal(Deployment deployment, Path directory) throws Exception {
+        Path cluster = deployment.directory();
+        runCommand(directory, "merchant", "create", "--cluster", cluster, "--key-file", "merchant.key");
+        PublicKey merchant = Wallet.readKey(directory.resolve("merchant.key")).getPublicKey();
+        runCommand(
+                directory,
+                "merchant",
+                "api-key",
+                "--cluster",
+                cluster,
+                "--merchant",
+                merchant,
+                "--terminal",
+                1,
+                "--write",
+                "terminal.key");
+        return GatewayCredential.parseApiKey(
+                Files.readString(directory.resolve("terminal.key")).strip());
     }
 
     String getClassPath() {

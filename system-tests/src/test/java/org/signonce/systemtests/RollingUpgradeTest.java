@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.signonce.cluster.Directories;
+import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.ReleaseVersion;
@@ -29,12 +31,17 @@ import org.signonce.testkit.run.WorkerShare;
 import org.signonce.testkit.workload.WorkloadFile;
 
 /**
- * Replaces every node of a cluster of the previous release, one at a time and in a seeded random order. A terminal of that
- * release pays throughout. So do checked benchmark runs with conflict probes, as many as the upgrade takes.
+ * Replaces every node of a cluster of the previous release, one at a time: the roles in the documented order, and the nodes of each in a
+ * seeded random order. A terminal of that release pays and cancels taps throughout, and a {@link PaymentIdProbe} reuses payment IDs.
+ * Checked benchmark runs add failed taps, final reversals and conflict probes, as many runs as the upgrade takes.
  */
 class RollingUpgradeTest {
     private static final long ORDER_SEED = Long.getLong("signonce.seed", 1);
-    private static final String TOPOLOGY = "{\"batch_interval_millis\": 1000, \"shards_per_committee\": 2}";
+    private static final int FIRST_RUN_SECONDS = 30;
+    private static final int MARGIN_SECONDS = 10;
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(300);
+    private static final String TOPOLOGY =
+            "{\"batch_interval_millis\": 1000, \"shards_per_committee\": 2, \"gateway_groups\": 2}";
     private static final String WORKLOAD = """
             {
               "traffic": {
@@ -42,7 +49,7 @@ class RollingUpgradeTest {
                 "wallets": {"count": 100}, "merchants": {"count": 10}, "inputs_per_spend": {"min": 1, "max": 2},
                 "tap_timeout_millis": 30000, "wallet_to_wallet_ratio": 0.05, "duplicate_ratio": 0.05, "abort_ratio": 0.05
               },
-              "cheating": {"conflict_probes": {"rate_per_second": 10}}
+              "cheating": {"conflict_probes": {"rate_per_second": 10}, "resubmissions": {"rate_per_second": 2}}
             }""";
 
     private final Path directory =
@@ -61,19 +68,28 @@ class RollingUpgradeTest {
         try (LocalCluster cluster = LocalCluster.attach(clusterDirectory)) {
             cluster.takeOwnership();
             try (var program = new TapProgramRunner(release, cluster.getDeployment(), directory);
-                    var splitCoins = new SplitCoins(cluster.getDeployment())) {
+                    var splitCoins = new SplitCoins(cluster.getDeployment());
+                    var idProbe = new PaymentIdProbe(
+                            release, cluster.getDeployment(), directory.resolve("probe"), ORDER_SEED)) {
 
                 List<NodeSpec> nodes = new ArrayList<>(cluster.getDeployment().nodes());
                 Collections.shuffle(nodes, new Random(ORDER_SEED));
-                Queue<NodeSpec> remainingNodes = new ArrayDeque<>(nodes);
-                while (!remainingNodes.isEmpty()) {
-                    runCheckedLoad(45, new UpgradeScenario(remainingNodes, program, release));
+
+                Queue<NodeSpec> remainingNodes = new ArrayDeque<>(NodeLayout.sortForUpgrade(nodes));
+                // Each run has a set-up and a drain, so the later ones last as long as the remaining restarts are
+                // expected to take.
+                for (int durationSeconds = FIRST_RUN_SECONDS; !remainingNodes.isEmpty(); ) {
+                    int initialCount = remainingNodes.size();
+                    runCheckedLoad(durationSeconds, new UpgradeScenario(remainingNodes, program, idProbe, release));
+                    durationSeconds = MARGIN_SECONDS
+                            + durationSeconds * remainingNodes.size() / (initialCount - remainingNodes.size());
                 }
 
                 runCommand("acquirer", "rotate-key");
-                runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, release));
+                runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, idProbe, release));
 
                 program.assertTapsSettled();
+                idProbe.assertEachIdIsChargedOnce();
                 splitCoins.assertReleased();
             }
         }
@@ -111,12 +127,16 @@ class RollingUpgradeTest {
     private final class UpgradeScenario implements Scenario {
         private final Queue<NodeSpec> remainingNodes;
         private final TapProgramRunner program;
+        private final PaymentIdProbe idProbe;
         private final Release release;
         private RunContext context;
         private RunContext.RunningTask task;
+        private RunContext.RunningTask probeTask;
         private volatile boolean isStopping;
 
-        UpgradeScenario(Queue<NodeSpec> remainingNodes, TapProgramRunner program, Release release) {
+        UpgradeScenario(
+                Queue<NodeSpec> remainingNodes, TapProgramRunner program, PaymentIdProbe idProbe, Release release) {
+            this.idProbe = idProbe;
             this.remainingNodes = remainingNodes;
             this.program = program;
             this.release = release;
@@ -126,6 +146,7 @@ class RollingUpgradeTest {
         public void prepare(RunContext runContext) throws Exception {
             context = runContext;
             program.start(release.getClassPath());
+            idProbe.runRound();
             program.waitForMoreTaps(20);
         }
 
@@ -139,6 +160,13 @@ class RollingUpgradeTest {
                     CommandResult.runCommand("cluster", "restart", node.name(), "--cluster", clusterDirectory)
                             .requireSuccess();
                     assertThat(NodeProbe.fetchVersion(node)).isEqualTo(ReleaseVersion.CURRENT);
+                    idProbe.recordUpgrade(node);
+                }
+            });
+            probeTask = context.startTask(() -> {
+                while (!isStopping) {
+                    idProbe.runRound();
+                    Thread.sleep(PROBE_INTERVAL);
                 }
             });
         }
@@ -147,6 +175,7 @@ class RollingUpgradeTest {
         public void stop() throws Exception {
             isStopping = true;
             task.await();
+            probeTask.await();
             program.waitForMoreTaps(20);
             program.stop();
         }

@@ -41,20 +41,7 @@ final class TapProgramRunner implements AutoCloseable {
         Path cluster = deployment.directory();
         release.runCommand(directory, "wallet", "create", "--cluster", cluster, "-w", "wallet");
         release.runCommand(directory, "wallet", "fund", "-w", "wallet", "--issue", "--amount", FUNDS);
-        release.runCommand(directory, "merchant", "create", "--cluster", cluster, "--key-file", "merchant.key");
-        merchant = Wallet.readKey(directory.resolve("merchant.key")).getPublicKey();
-        release.runCommand(
-                directory,
-                "merchant",
-                "api-key",
-                "--cluster",
-                cluster,
-                "--merchant",
-                merchant,
-                "--terminal",
-                1,
-                "--write",
-                "terminal.key");
+        merchant = release.createTerminal(deployment, directory).merchant();
     }
 
     /** Starts the program with the SDK on {@code classPath}. */

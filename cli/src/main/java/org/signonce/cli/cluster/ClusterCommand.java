@@ -149,7 +149,7 @@ public final class ClusterCommand {
         try (LocalCluster cluster = LocalCluster.attach(option.getDirectory())) {
             Deployment deployment = cluster.getDeployment();
             List<NodeSpec> nodes = names.equals(List.of("all"))
-                    ? deployment.nodes()
+                    ? NodeLayout.sortForUpgrade(deployment.nodes())
                     : names.stream().map(deployment::getNode).toList();
             cluster.restartGracefully(nodes, output::printProgress);
             List<String> restarted = nodes.stream().map(NodeSpec::name).toList();

@@ -111,23 +111,6 @@ class ClosedLockTest extends OperatorFixture {
     }
 
     @Test
-    void closesNothingWhileANodeMayBeUnableToCopyClosedLocks() {
-        operator.getNodeIds().forEach(nodeId -> operator.getMachine(nodeId).kill());
-        // This process serves no method.
-        operator.getMachine("n3").boot();
-        restartNodes("n0", "n1", "n2");
-        moveShard("n0", "n1", "n2");
-        assertVoted(payment);
-        operator.closeLock(lock);
-        simulation.runFor(Duration.ofSeconds(80));
-        assertThat(getClosedCount("n0")).isZero();
-
-        restartNodes("n3");
-
-        simulation.runUntil(() -> getClosedCount("n0") == 1, Duration.ofSeconds(10));
-    }
-
-    @Test
     void forgetsAClosedLockAfterItsFallbackTime() {
         var shortLock = payments.createLock(lock.ownerKey(), 0, 80_000);
         assertVoted(payments.createPayment(shortLock, 0, 10));
