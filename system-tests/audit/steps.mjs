@@ -9,7 +9,7 @@ export const [suiteName, casePattern = ""] = process.argv.slice(2);
 export const cluster = new Cluster();
 export const [codec, crypto] = await Promise.all(["codec", "crypto"].map(cluster.importSdk));
 export const transport = new (await cluster.importSdk("index")).TlsTransport();
-export const describeAnswer = ({ status, body }) => body.error?.code ?? body.status ?? status;
+export const describeAnswer = ({ status, body }) => body.error?.reason ?? body.error?.code ?? body.status ?? status;
 export const listNodes = (prefix) => cluster.nodes.map(({ name }) => name).filter((name) => name.startsWith(prefix));
 export const getErrorName = (promise) => promise.then((store) => store.close().then(() => "opened"), (error) => `refused (${error.code ?? error.name})`);
 export let hasFailed = false;

@@ -290,6 +290,26 @@ test("the late answer of an overtaken gateway does not end hedging", async (cont
   assert.deepEqual(await submitTap(terminal, { timeoutMillis: 10_000 }), ACCEPTED);
 });
 
+for (const [reason, submissionCount] of [
+  ["conflict", 1],
+  ["lock_expired", 3],
+] as const) {
+  test(`a pending outcome with reason=${reason} is shown as a refusal, is reversed and is no overload`, async (context) => {
+    const getPendingReasonsId = 485;
+    const { terminal, transport } = await openTerminal(context, {
+      [SUBMIT]: () => [{ kind: "pending" }],
+      [getPendingReasonsId]: () => [reason],
+    });
+
+    assert.deepEqual(await submitTap(terminal), { kind: "refused", code: reason });
+    assert.equal(transport.getCalls(getPendingReasonsId).length, submissionCount);
+    await terminal.awaitReversals();
+    assert.equal(transport.getCalls(REVERSE).length, 1);
+    await submitTap(terminal);
+    assert.equal(transport.getCalls(SUBMIT_WITH_ADVICE).length, 0);
+  });
+}
+
 test("a failed attempt of an accepted tap does not start throttling", async (context) => {
   const { terminal } = await openTerminal(context, {
     [SUBMIT]: answerInOrder({ kind: "pending" }, ACCEPTED, ACCEPTED),

@@ -29,10 +29,10 @@ final class AcceptanceChecker {
             if (history.outcome == SpendOutcome.CLAIMED && bucket.recordedOwners.contains(history.spend.owner())) {
                 checkClaimRank(history);
             }
+            checkRetries(history);
             if (history.hasSubmission()) {
                 checkSettledCoins(history);
                 checkFinalReversal(history);
-                checkRetries(history);
                 checkConvictions(history);
             }
         }
@@ -108,15 +108,18 @@ final class AcceptanceChecker {
         }
     }
 
-    /** A terminal that lost the first answer would take a paid payment as unpaid. */
+    /** A client would take a paid payment as unpaid, whether the final refusal precedes the acceptance or follows it. */
     private void checkRetries(SpendEvents history) {
-        if (history.lastRefusedRetryTimeMillis > history.firstAcceptedSendTimeMillis
+        boolean isAccepted = history.lastAcceptedSendTimeMillis >= 0;
+        if (history.lastRefusedRetryTimeMillis >= 0
+                && (isAccepted || history.isPayeeCredited())
                 && context.committees().isWithinFaultBound(history.committee)) {
             findings.addViolation(
                     Check.ACCEPTED_PAYMENT_REFUSED,
-                    "a retry of spend %s that was sent %d ms after its accepted submission got a final refusal",
+                    "a submission of spend %s at time_ms=%d got a final refusal, but the spend was %s",
                     history.spend.id(),
-                    history.lastRefusedRetryTimeMillis - history.firstAcceptedSendTimeMillis);
+                    history.lastRefusedRetryTimeMillis,
+                    isAccepted ? "accepted" : "paid");
         }
     }
 

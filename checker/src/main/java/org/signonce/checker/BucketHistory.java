@@ -169,7 +169,6 @@ final class BucketHistory {
     private static void addSubmission(SpendEvents history, long sendTimeMillis, boolean accepted) {
         history.firstSendTimeMillis = Math.min(history.firstSendTimeMillis, sendTimeMillis);
         if (accepted) {
-            history.firstAcceptedSendTimeMillis = Math.min(history.firstAcceptedSendTimeMillis, sendTimeMillis);
             history.lastAcceptedSendTimeMillis = Math.max(history.lastAcceptedSendTimeMillis, sendTimeMillis);
         }
     }

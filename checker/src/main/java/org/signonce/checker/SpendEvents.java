@@ -40,7 +40,6 @@ final class SpendEvents {
     /** When the last submission that a gateway accepted was sent, or -1. */
     long lastAcceptedSendTimeMillis = -1;
 
-    long firstAcceptedSendTimeMillis = EvidenceArrivals.NEVER;
     long lastRefusedRetryTimeMillis = -1;
     long finalReversalTimeMillis = EvidenceArrivals.NEVER;
     /** The votes of the certificate that a gateway accepted, or 0 if unknown. */

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.checker.history.SenderKind;
 import org.signonce.checker.history.TapOutcome;
 
@@ -132,12 +133,20 @@ class HistoryCheckerAcceptanceTest extends HistoryMutation {
     }
 
     @ParameterizedTest
-    @CsvSource({"1001, true", "1000, false"})
-    void reportsAFinalRefusalAfterAnAcceptance(long retryTimeMillis, boolean isViolation) throws Exception {
+    @ValueSource(longs = {999, 1_001})
+    void reportsAFinalRefusalBeforeOrAfterAnAcceptance(long refusedTimeMillis) throws Exception {
         history.writer.recordSubmission(paid.bytes(), 1_000, true);
-        history.writer.recordRefusedRetry(paid.bytes(), retryTimeMillis);
+        history.writer.recordRefusedRetry(paid.bytes(), refusedTimeMillis);
 
-        expectViolationIf(isViolation, Check.ACCEPTED_PAYMENT_REFUSED);
+        expectViolations(Check.ACCEPTED_PAYMENT_REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsAFinalRefusalOfASpendThatSettles(boolean isSettled) throws Exception {
+        history.writer.recordRefusedRetry((isSettled ? paid : next).bytes(), 1_000);
+
+        expectViolationIf(isSettled, Check.ACCEPTED_PAYMENT_REFUSED);
     }
 
     @Test

@@ -113,7 +113,7 @@ class GatewayRestartTest {
             int gatewayIndex = index;
             waitUntil(
                     "the gateway knows the conviction",
-                    () -> submit(gatewayIndex, signPayment(), 2).refusal() == RefusalCode.INSUFFICIENT_VOTES);
+                    () -> submit(gatewayIndex, signPayment(), 2).reason() == RefusalCode.INSUFFICIENT_VOTES);
         }
         cluster.killNodes(CLUSTER.getDeployment().listNodes(Role.LEDGER));
         cluster.killNodes(CLUSTER.getDeployment().listNodes(Role.WATCHTOWER));
@@ -126,12 +126,11 @@ class GatewayRestartTest {
 
         for (int index = 0; index < 2; index++) {
             assertThat(submit(index, signPayment(), 0).isAccepted()).isFalse();
-            // Without the ledger, insufficient_votes is pending. A gateway that lacked the conviction would ask for
-            // votes and fail.
+            // A gateway that lacked the conviction would ask for votes and fail.
             int gatewayIndex = index;
             waitUntil(
                     "the gateway knows the conviction",
-                    () -> submit(gatewayIndex, signPayment(), 2).equals(PaymentOutcome.PENDING));
+                    () -> submit(gatewayIndex, signPayment(), 2).reason() == RefusalCode.INSUFFICIENT_VOTES);
         }
         cluster.startNode(guarantors.get(3));
         assertThat(submitUntilDecided(1, signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);

@@ -356,6 +356,26 @@ class HttpApiTest {
         post("/v1/payments", createSubmission(raced)).requireError(402, "reversed", "payment");
     }
 
+    @Test
+    void conflictThatOneOperatorNamesIsPendingWithItsReason() throws Exception {
+        Shoppers shoppers = new Shoppers(CLUSTER, 1, 1_000);
+        Payment payment = signPayment(shoppers.listWallets().getFirst(), 280);
+        try (var probe = new VoteProbe(
+                CLUSTER.getNetwork(),
+                CLUSTER.getDeployment().listOperatorNames().getFirst())) {
+            assertThat(probe.requestFinalAnswers(shoppers.createConflicts(List.of(payment))))
+                    .containsExactly(VoteProbe.VOTED);
+        }
+        Map<String, Object> submission = createSubmission(payment);
+        submission.put("extra_votes", 2);
+
+        var response = post("/v1/payments", submission);
+
+        response.requireError(504, "pending", null);
+        assertThat(response.parseBody().at("/error/reason").asText()).isEqualTo("conflict");
+        post("/v1/payments", createSubmission(payment)).requireSuccess();
+    }
+
     /** The guarantors hold another spend of the range, which is how they see a spend whose identity they have forgotten. */
     @Test
     void settledPaymentIsAcceptedAgainAlthoughGuarantorsRefuseIt() throws Exception {

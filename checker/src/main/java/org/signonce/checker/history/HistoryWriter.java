@@ -90,7 +90,7 @@ public final class HistoryWriter implements AutoCloseable {
         beginRecord(RecordType.SUBMISSION, 9, spend).putLong(sendTimeMillis).put((byte) (accepted ? 1 : 0));
     }
 
-    /** Records a gateway's final refusal of a repeated submission, received before any reversal was sent. */
+    /** Records a gateway's final refusal of a valid payment with an unused ID, received before any reversal was sent. */
     public synchronized void recordRefusedRetry(byte[] spend, long sendTimeMillis) {
         beginRecord(RecordType.REFUSED_RETRY, 8, spend).putLong(sendTimeMillis);
     }

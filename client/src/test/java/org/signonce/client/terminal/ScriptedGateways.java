@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -44,6 +45,9 @@ final class ScriptedGateways {
     SettlementOutcome reversalOutcome = SettlementOutcome.ofState(SettlementOutcome.State.VOIDED);
     int submitCallCount;
     int admitPercent = AdvisedOutcomes.ADMIT_ALL;
+
+    /** The error of each lookup by payment ID. */
+    ErrorCode lookupError = ErrorCode.UNAVAILABLE;
 
     boolean lacksReversalMethod;
 
@@ -89,6 +93,15 @@ final class ScriptedGateways {
                                 environment,
                                 advised.requests(),
                                 outcomes -> responder.respond(new AdvisedOutcomes(outcomes, admitPercent))));
+        environment.getNetwork().register(GatewayMethods.GET_PENDING_REASONS, (_, spends, responder) -> {
+            PaymentOutcome outcome = outcomeByGateway.getOrDefault(endpoint, paymentOutcome);
+            responder.respond(Collections.nCopies(spends.size(), Optional.ofNullable(outcome.reason())));
+        });
+        for (var method : List.of(GatewayMethods.FIND_PAYMENT, GatewayMethods.FIND_ACCEPTANCE)) {
+            environment
+                    .getNetwork()
+                    .register(method, (_, _, responder) -> responder.fail(lookupError, "scripted failure"));
+        }
         environment.getNetwork().register(GatewayMethods.REVERSE_PAYMENTS, (_, requests, responder) -> {
             if (lacksReversalMethod) {
                 responder.fail(ErrorCode.UNKNOWN_METHOD, "the scripted gateway lacks the method");

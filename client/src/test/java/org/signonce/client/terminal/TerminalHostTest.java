@@ -2,17 +2,18 @@ package org.signonce.client.terminal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +34,7 @@ import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedMachine;
@@ -524,18 +526,38 @@ class TerminalHostTest {
         assertThat(tapOnce().isAccepted()).isTrue();
     }
 
-    @Test
-    void tapThatACrashLeftUndecidedWaitsForLookups() {
+    /** An outdated copy of the log looks the same, so only the ledger's answer shows whether the tap was accepted. */
+    @ParameterizedTest
+    @CsvSource({"NOT_FOUND, 1", "FAILED_PRECONDITION, 0"})
+    void tapThatACrashLeftUndecidedIsReversedOnceTheLedgerShowsNoSuccessor(ErrorCode answer, int reversalCount) {
         reopenSingle(directory);
         Tap tap = host.beginTap(credential, FARE);
         host.submit(tap, pay(tap.getInvoice()), TIMEOUT, _ -> {});
         simulation.runUntil(() -> !gateways.submissions.isEmpty(), TIMEOUT);
         reopenSingle(directory);
         simulation.runFor(Duration.ofSeconds(30));
+        assertThat(gateways.reversals).isEmpty();
 
-        expectFailure(
-                "a tap that a crash left undecided is not reversed while lookups are unavailable",
-                () -> assertThat(gateways.reversals).isNotEmpty());
+        gateways.lookupError = answer;
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(gateways.reversals).hasSize(reversalCount);
+        assertThat(host.getPendingReversalCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CONFLICT, 1", "LOCK_EXPIRED, 3"})
+    void reasonOfAPendingOutcomeIsShownAsARefusalAndReversed(RefusalCode reason, int submissionCount) {
+        gateways.paymentOutcome = PaymentOutcome.ofPending(reason);
+        gateways.admitPercent = 5;
+
+        assertThat(tapOnce()).isEqualTo(new TapResult(TapResult.Status.REFUSED, reason, true));
+
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(gateways.submissions).hasSize(submissionCount);
+        assertThat(gateways.reversals).hasSize(1);
+        tapOnce();
+        assertThat(IntStream.range(0, 100).allMatch(_ -> host.hasCapacity())).isTrue();
     }
 
     private void reopenSingle(NetworkDirectory opened) {

@@ -19,7 +19,9 @@ class GatewayActivityTest {
         assertThat(activity.recordPage(metrics.formatPrometheusText(), 0)).isNull();
         recordAccepted(metrics, 90, 0.007);
         recordAccepted(metrics, 10, 0.25);
-        countOutcomes(metrics, "refused", "conflict", 4);
+        countOutcomes(metrics, "refused", "conflict", 3);
+        countOutcomes(metrics, "pending", "conflict", 1);
+        countOutcomes(metrics, "pending", "lock_expired", 5);
         countOutcomes(metrics, "refused", "wrong_amount", 6);
         countOutcomes(metrics, "timed_out", "", 2);
 

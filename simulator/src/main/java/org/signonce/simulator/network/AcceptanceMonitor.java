@@ -20,6 +20,7 @@ final class AcceptanceMonitor {
     private final Testbed testbed;
     private final VoteMonitor votes;
     private final ReceiptMonitor ledger;
+    private final RefusalMonitor refusals;
     /** By operator, the time by which every gateway had stored its conviction. */
     private final Map<PublicKey, Long> storedConvictionsNanos = new HashMap<>();
 
@@ -27,6 +28,7 @@ final class AcceptanceMonitor {
         this.testbed = testbed;
         this.votes = votes;
         this.ledger = ledger;
+        this.refusals = new RefusalMonitor(testbed);
         testbed.simulation
                 .getNetwork()
                 .addObserver(message -> message.findResponse(GatewayMethods.SUBMIT_PAYMENTS)
@@ -60,6 +62,7 @@ final class AcceptanceMonitor {
                 : message.decodeRequest(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE)
                         .requests();
         for (int index = 0; index < outcomes.size(); index++) {
+            refusals.checkOutcome(requests.get(index), outcomes.get(index));
             if (outcomes.get(index).isAccepted()) {
                 Spend spend = requests.get(index).payment().spend();
                 checkUnsettled(spend, message.source().host() + " accepted");

@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.RecordPage;
 import org.signonce.protocol.api.guarantor.RecordedRange;
@@ -65,7 +66,8 @@ final class DishonestOperator {
                 key,
                 request.payments().stream().map(Payment::id).toList(),
                 refuses
-                        ? List.of(new VoteRefusal(0, testbed.drawElement(List.of(RefusalCode.values())), null))
+                        ? List.of(new VoteRefusal(
+                                0, testbed.drawElement(List.of(RefusalCode.values())), Statement.RELEASED))
                         : List.of(),
                 null);
     }

@@ -22,7 +22,7 @@ enum Rule {
     FINAL_REVERSAL,
     /** The ledger hands a gateway only spends that its acquirer has reversed, and whose certificates it lacks. */
     VOIDED_SPEND_LIST,
-    /** The retry of an accepted payment gets no final refusal, even if the ledger does not answer. */
+    /** Below 2k - n colluders, no spend gets both an acceptance and a final refusal, in either order, unless it is reversed. */
     ACCEPTED_RETRY,
     /** A gateway group accepts one spend for each payment ID. */
     UNIQUE_PAYMENT_ID,

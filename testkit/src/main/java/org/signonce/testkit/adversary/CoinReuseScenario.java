@@ -66,10 +66,14 @@ final class CoinReuseScenario extends PeriodicScenario {
     private static PaymentOutcome payUntilDecided(Attacker attacker, Payment payment) throws InterruptedException {
         int firstOffset = attacker.getRandom().nextInt(attacker.getTerminal().countGateways());
         for (int count = 1; ; count++) {
+            long sendTimeMillis = System.currentTimeMillis();
             PaymentOutcome outcome =
                     Attacker.awaitResult(attacker.getTerminal().payAtGateway(payment, firstOffset + count));
             boolean isFinalRefusal =
                     outcome.refusal() != null && !outcome.refusal().isRetryable();
+            if (isFinalRefusal) {
+                attacker.getHistory().recordRefusedRetry(payment.spend().encode(), sendTimeMillis);
+            }
             if (outcome.isAccepted() || isFinalRefusal || outcome.reason() != null || count == MAX_SUBMISSIONS) {
                 return outcome;
             }
