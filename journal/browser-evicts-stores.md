@@ -14,6 +14,8 @@ It keeps its newest outcomes there too, which are final and so cannot be outdate
 The wallet's key can still be evicted, and its recovery code restores it. `localStorage` holds only text that every script of the origin can read, so a key that survives there is one that a script can export. Encrypting it
 moves the problem to the second key. Refusing storage that is not persistent would refuse every new Chromium profile.
 
+**Superseded in part.** Storage that is not persistent is now [refused](persistent-storage-is-required.md).
+
 **Cost.** About 1.5 MiB of the origin's `localStorage`, plus the keys of the reversals, and one write to it for each tap.
 
 **Tests.** `checkEvictedTillReversesFailedTap` and `checkEvictedPagesKeepTheLastSaleAndReportTheLostKey` in `wallet-pages-test.js`, `terminal.test.ts`.

@@ -19,6 +19,8 @@ A store of an earlier version starts at the batch of its last refresh. From the 
 
 Another tester (a model) broke the first version twice. Its 2 s covered the whole read, which a backlog of the wallet's own spends used up. And a refused transfer of the copy moved its offset past the original's coins unnoticed. Each read also wrote a checkpoint, 2.8 MiB with 20,000 tracked transfers; now only one that finds something, or takes several pages, does.
 
+**Superseded.** The next paragraph was wrong: it preferred availability. See [the read after each opening](wallet-reads-transfers-after-opening.md).
+
 **What cannot hold.** A transfer must work while the ledger is down. A copy that cannot read the index looks like the only store of its key if the original has not signed its next coins, or if a failed tap has skipped them.
 
 **Cost.** One ledger call for each partition before a new transfer, and up to 2 s while the index does not answer. The repetition of a failed transfer is pending while it does not.

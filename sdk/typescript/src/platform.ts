@@ -34,6 +34,8 @@ export interface Platform {
    * `seed` if that is given. A call after a failed one succeeds.
    */
   createWallet(location: string, seed: Hex | undefined, openStore: StoreOpener): Promise<Hex>;
+  /** Absent where stores are never evicted. Each method returns whether this origin's stores are exempt from eviction. */
+  persistence?: { isGranted(): Promise<boolean>; request(): Promise<boolean> };
   /** Absent where stores are never evicted. */
   openEvictionBackup?(name: string): EvictionBackup;
   /** Keeps the values with the highest keys that fit. */

@@ -18,6 +18,7 @@ export { Network, type NetworkFile } from "./network.js";
 export type * from "./objects.js";
 export { computeLockId, computeSpendId, invoiceCodec, spendCodec } from "./objects.js";
 export { paymentCodec } from "./payment-codec.js";
+export { requestPersistentStorage } from "./persistent-storage.js";
 export { formatPublicKey, parsePublicKey } from "./public-key.js";
 export { isRetryable, type RefusalCode } from "./refusals.js";
 export { type Signer, SigningKey, WebCryptoSigner } from "./signer.js";

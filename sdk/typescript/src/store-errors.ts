@@ -3,7 +3,7 @@ export class CorruptStoreError extends Error {
   override readonly name = "CorruptStoreError";
 }
 
-/** The codes are those of a file system, on every platform. */
-export function createStoreError(code: "EEXIST" | "ENOENT" | "EBUSY", message: string): Error {
+/** The codes are those of a file system, on every platform. Only a browser causes `ENOTPERSISTENT`. */
+export function createStoreError(code: "EEXIST" | "ENOENT" | "EBUSY" | "ENOTPERSISTENT", message: string): Error {
   return Object.assign(new Error(message), { code });
 }

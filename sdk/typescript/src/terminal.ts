@@ -22,6 +22,7 @@ import {
   sumAmounts,
 } from "./objects.js";
 import { paymentCodec } from "./payment-codec.js";
+import { createPersistenceError, requestPersistentStorage } from "./persistent-storage.js";
 import type { EvictionBackup } from "./platform.js";
 import type { RefusalCode } from "./refusals.js";
 import { computeBackoffMillis, Deadline, retryUntil, sleepInBackground } from "./retry.js";
@@ -133,6 +134,7 @@ export class Terminal {
   readonly #activeTaps = new Set<Promise<TapOutcome>>();
   #lastPruneMillis = Number.NEGATIVE_INFINITY;
   #isClosed = false;
+  #isStoragePersistent = false;
 
   private constructor(
     readonly terminalId: bigint,
@@ -165,7 +167,7 @@ export class Terminal {
     });
   }
 
-  /** Opens or creates the store at `location`, and resumes its reversals. */
+  /** Opens or creates the store at `location`, resumes its reversals, and requests persistent storage. */
   static async open(
     network: Network,
     location: string,
@@ -204,7 +206,19 @@ export class Terminal {
     terminal.#resolveUndecidedIntents().catch((error) => {
       terminal.#reversals.failure = error;
     });
+    await terminal.requestPersistentStorage();
     return terminal;
+  }
+
+  /** While this is false the terminal takes no taps, because an evicted intent would leave a failed tap charged. */
+  get isStoragePersistent(): boolean {
+    return this.#isStoragePersistent;
+  }
+
+  /** Asks the browser again, and returns the new value of `isStoragePersistent`. */
+  async requestPersistentStorage(): Promise<boolean> {
+    this.#isStoragePersistent = await requestPersistentStorage();
+    return this.#isStoragePersistent;
   }
 
   get pendingReversalCount(): number {
@@ -219,13 +233,15 @@ export class Terminal {
   /**
    * Returns false if the next shopper should be asked to tap again, because the gateways are overloaded or silent.
    * Ask once before each `beginTap`: a tap that is refused there needs no signature, request or reversal.
+   * It is also false without `isStoragePersistent`.
    */
   hasCapacity(): boolean {
-    return this.#hasMemory() && this.#gateways.tryAdmitTap();
+    return this.#isStoragePersistent && this.#hasMemory() && this.#gateways.tryAdmitTap();
   }
 
-  /** Returns an invoice that `submit` takes once, and only from this `Terminal` object. */
+  /** Returns an invoice that `submit` takes once, and only from this `Terminal` object. Requires `isStoragePersistent`. */
   beginTap(amount: bigint): Invoice {
+    if (!this.#isStoragePersistent) throw createPersistenceError("this terminal takes no taps");
     const paymentId = Object.freeze({
       terminalId: this.terminalId,
       nonce: this.#successors.createNonce(this.#createHomeFilter()),
@@ -319,6 +335,9 @@ export class Terminal {
     deadline: Deadline,
     options: SubmitOptions,
   ): Promise<TapOutcome> {
+    // The user can revoke the grant at any time.
+    if (platform.persistence) this.#isStoragePersistent = await platform.persistence.isGranted();
+    if (!this.#isStoragePersistent) return { kind: "refused", code: "unavailable" };
     const { extraVotes = 0, includeCertificate = false } = options;
     const { nonce } = invoice.paymentId;
     const seeds = this.#successors.recordSubmission(this.#createHomeFilter());

@@ -1,6 +1,6 @@
 import type { Hex } from "./codec.js";
 import type { Interval } from "./ledger.js";
-import { type Input, type Spend, sumAmounts } from "./objects.js";
+import { computeSpendId, type Input, type Spend, sumAmounts } from "./objects.js";
 import {
   getMaximum,
   getMinimum,
@@ -92,6 +92,17 @@ export function sumUnspentCoins(state: WalletState, spend: Spend): bigint {
 /** Returns whether the ledger has certainly consumed a coin of `spend`, or has closed one of its locks. */
 export function isConsumed(state: WalletState, spend: Spend): boolean {
   return sumUnspentCoins(state, spend) < sumAmounts(spend.inputs);
+}
+
+/** Returns the IDs of the failed spends whose coins are still in their locks, and so count as `unsettled`. */
+export function listReturningIds(networkId: Hex, state: WalletState): Set<Hex> {
+  const spends = [...state.payments.entries.values()].filter((record) => record.state !== "resolved").map(getSpend);
+  return new Set(
+    spends.flatMap((spend) => {
+      const id = computeSpendId(networkId, spend);
+      return state.history.findEntry(id)?.status === "failed" && sumUnspentCoins(state, spend) > 0n ? id : [];
+    }),
+  );
 }
 
 /** Returns whether a coin may be signed that is neither consumed on the ledger nor in a spend of this wallet. */

@@ -33,6 +33,14 @@ function createIncompleteError(): CallError {
   );
 }
 
+function explainFailure(error: unknown): never {
+  if (!(error instanceof CallError && error.retryable)) throw error;
+  throw new CallError(
+    "UNAVAILABLE",
+    `the wallet must read its key's earlier transfers from the ledger before it sends; this call sent nothing, so repeat it later with the same request ID (${error.message})`,
+  );
+}
+
 /**
  * Copies the transfers and payments that a key made outside its wallet's store from the ledger, so that a repeated request finds
  * them. While the wallet knows that it lacks some, it reads on until the ledger has consumed every coin that was signed elsewhere,
@@ -42,7 +50,6 @@ export class EarlierTransfers {
   readonly #nextPositionByPartition = new Map<Endpoint, Position>();
   #runningRead: Promise<boolean> | undefined;
   #readTimeout = Promise.resolve();
-  #hasStarted = false;
 
   readonly fundings: EarlierFundings;
 
@@ -53,7 +60,12 @@ export class EarlierTransfers {
     this.fundings = new EarlierFundings(context);
   }
 
+  /** Whether a new transfer could repeat one that another store of the key has made. */
   get isIncomplete(): boolean {
+    return this.#hasPendingScan || this.context.state.mayBeOlderCopy;
+  }
+
+  get #hasPendingScan(): boolean {
     return this.context.state.pendingScans.entries.get(SCAN_KEY) ?? false;
   }
 
@@ -63,7 +75,8 @@ export class EarlierTransfers {
     if (state.transferHeights.entries.size > 0) return;
     const isEmpty = [state.pendingScans, state.scans, state.locks].every(({ entries }) => entries.size === 0);
     const changes = isEmpty ? [state.pendingScans.set(SCAN_KEY, !isKeyNew)] : [];
-    const height = this.isIncomplete
+    if (isEmpty && isKeyNew) state.mayBeOlderCopy = false;
+    const height = this.#hasPendingScan
       ? 1n
       : (state.clock.timeMillis - network.genesisTimeMillis) / network.batchIntervalMillis;
     await state.write([...changes, state.transferHeights.set(SCAN_KEY, getMaximum(1n, height))]);
@@ -82,14 +95,17 @@ export class EarlierTransfers {
     return this.context.state.store.read(TRANSFER_PREFIX + nonce, transferCodec);
   }
 
-  /** Returns `undefined` only once every earlier transfer is known. Rejects while coins that were signed elsewhere stay unsettled. */
+  /** Returns `undefined` only once every earlier transfer is known. Rejects while they cannot be read, or coins that were signed elsewhere stay unsettled. */
   async findTransfer(nonce: Hex, synchronize: () => Promise<unknown>): Promise<Spend | undefined> {
     const deadline = new Deadline(SETTLEMENT_TIMEOUT_MILLIS);
     // Another store of the key may have paid unnoticed, as the original of a restored copy. A transfer does not depend on the ledger.
     if (!this.isIncomplete) await this.#awaitPages(this.#shareRead(false));
     for (let attemptIndex = 0; ; attemptIndex++) {
       const isComplete =
-        !this.isIncomplete || (await synchronize().then(() => !this.isIncomplete || this.#shareRead(true)));
+        !this.isIncomplete ||
+        (await synchronize()
+          .then(() => !this.isIncomplete || this.#shareRead(true))
+          .catch(explainFailure));
       const spend = await this.findKnownTransfer(nonce);
       if (isComplete || spend !== undefined) return spend;
       if (deadline.remainingMillis === 0) throw createIncompleteError();
@@ -110,15 +126,11 @@ export class EarlierTransfers {
   }
 
   /**
-   * Call this after each refresh. It never rejects. It waits briefly for the first read, so that a short-lived process leaves
-   * a wallet that can send without the ledger.
+   * Call this after each refresh. It never rejects. It waits briefly for the read, so that a wallet that has synchronized can
+   * send without the ledger, and lists what other stores have paid.
    */
   async startRead(): Promise<void> {
-    if (!this.isIncomplete) return;
-    const read = Promise.race([this.#shareRead(true).catch(() => {}), this.#readTimeout]);
-    if (this.#hasStarted) return;
-    this.#hasStarted = true;
-    await read;
+    if (this.isIncomplete) await Promise.race([this.#shareRead(true).catch(() => {}), this.#readTimeout]);
   }
 
   /** Never rejects. Each page restarts the timeout. */
@@ -154,7 +166,8 @@ export class EarlierTransfers {
       ...(isLastRead ? [state.pendingScans.set(SCAN_KEY, false)] : []),
       ...state.transferHeights.update(SCAN_KEY, height),
     ]);
-    return isLastRead;
+    if (followsRefresh) state.mayBeOlderCopy = false;
+    return !this.isIncomplete;
   }
 
   #getNextPosition(partition: Endpoint): Position {
@@ -165,9 +178,10 @@ export class EarlierTransfers {
   /** The wallet's own transfers are left out, because their requests expire. So are its moves, which pay nobody. */
   #restoreTransfer(spend: Spend): Change[] {
     const { network, state } = this.context;
-    const isOwn = state.history.findEntry(computeSpendId(network.networkId, spend))?.kind === "sent";
-    if (isOwn || (paysOwner(spend) && !this.isIncomplete)) return [];
+    const isListed = state.history.findEntry(computeSpendId(network.networkId, spend))?.kind === "sent";
+    if (isListed || (paysOwner(spend) && !this.#hasPendingScan)) return [];
     return [
+      ...this.#recordForeignSpend(spend),
       { key: TRANSFER_PREFIX + spend.paymentId.nonce, value: encode(transferCodec, spend) },
       ...state.pendingScans.update(SCAN_KEY, true),
     ];
@@ -177,7 +191,16 @@ export class EarlierTransfers {
     const { owner, payee, paymentId } = spend;
     if (payee.kind === "lock") return this.#restoreTransfer(spend);
     const digest = computeInvoiceDigest(this.context.network.networkId, owner, payee.account, paymentId);
-    return this.invoices.has(digest) ? [] : this.invoices.add(digest);
+    return this.invoices.has(digest) ? [] : [...this.invoices.add(digest), ...this.#recordForeignSpend(spend)];
+  }
+
+  /** The other store may also have spent a refund that this one has never held. */
+  #recordForeignSpend(spend: Spend): Change[] {
+    const { network, state } = this.context;
+    return [
+      ...state.history.addForeignSpend(computeSpendId(network.networkId, spend), spend),
+      ...state.requestRefundScan(),
+    ];
   }
 
   async #readPages(partition: Endpoint): Promise<void> {

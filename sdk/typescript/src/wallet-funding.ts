@@ -59,6 +59,7 @@ export class LockFunder {
             amount,
             (signed) => [
               requests.set(requestKey, { transfer: undefined, funding: signed, answeredAtMillis: undefined }),
+              ...this.#recordTopUp(signed, amount),
             ],
             requestNonce === undefined ? undefined : deriveOperationNonce(requestNonce),
           );
@@ -73,8 +74,11 @@ export class LockFunder {
     );
   }
 
-  /** Funds a lock for the wallet's own maintenance, which must not complete a caller's request. */
-  async lockAccountFunds(amount: bigint, listOtherChanges = (): Change[] => []): Promise<void> {
+  /** Funds a lock for the wallet's own maintenance, which must not complete a caller's request. By default it is a top-up. */
+  async lockAccountFunds(
+    amount: bigint,
+    listOtherChanges = (funding: SignedOperation): Change[] => this.#recordTopUp(funding, amount),
+  ): Promise<void> {
     requireApplied(await this.#submitFunding(await this.#storeFunding(amount, listOtherChanges)), amount);
   }
 
@@ -149,7 +153,7 @@ export class LockFunder {
   /** Returns the lock that this request has funded outside the wallet's store. */
   async #findEarlierLockId(requestKey: string, requestNonce: Hex, amount: bigint): Promise<Hex | undefined> {
     const { fundings, isIncomplete } = this.earlier;
-    // A wallet that knows of no other store of its key also funds while the ledger's history is unavailable.
+    // A wallet that has just generated its key also funds while the ledger's history is unavailable.
     await fundings.readFundings().catch((error) => {
       if (isIncomplete || !(error instanceof CallError)) throw error;
     });
@@ -160,6 +164,10 @@ export class LockFunder {
     const body = funding.amount === amount ? fundings.findBody(funding) : undefined;
     if (body === undefined) throw createReuseError(requestKey);
     return this.#computeLockId({ body });
+  }
+
+  #recordTopUp(funding: SignedOperation, amount: bigint): Change[] {
+    return this.context.state.history.addEntry({ id: this.#computeLockId(funding), kind: "top_up", amount });
   }
 
   #computeLockId(funding: Pick<SignedOperation, "body">): Hex {
@@ -182,7 +190,6 @@ export class LockFunder {
       state.fundings.set(id, funding),
       state.locks.set(id, { lock: computeFundedLock(network.networkId, funding), proof: undefined, nextOffset: 0n }),
       ...listOtherChanges(funding),
-      ...state.history.addEntry({ id, kind: "top_up", amount }),
     ]);
     return funding;
   }

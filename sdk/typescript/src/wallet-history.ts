@@ -1,6 +1,6 @@
-import { count, enumeration, type Hex, optional, prefixed, struct, varint } from "./codec.js";
+import { bool, count, enumeration, type Hex, optional, prefixed, struct, varint } from "./codec.js";
 import { hashCodec } from "./crypto.js";
-import { type Spend, spendCodec } from "./objects.js";
+import { type PaymentId, type Spend, spendCodec, sumAmounts } from "./objects.js";
 import type { Change, Store } from "./store.js";
 import { Table } from "./table.js";
 
@@ -8,7 +8,7 @@ export const MAX_HISTORY_LENGTH = 10_000;
 const KINDS = ["payment", "sent", "received", "top_up", "refund"] as const;
 const STATUSES = ["pending", "completed", "failed"] as const;
 
-export type HistoryEntry = {
+export type StoredEntry = {
   /** Counts up from 1. */
   index: number;
   /** The spend ID of a payment or transfer, the lock ID of a top-up, or a hash for all refunds of one payment. */
@@ -22,6 +22,14 @@ export type HistoryEntry = {
   /** The device's wall clock when it made the entry. */
   timeMillis: number;
 };
+export type HistoryEntry = StoredEntry & {
+  /** For a `payment`, the ID that its terminal has issued. */
+  paymentId: PaymentId | undefined;
+  /** Whether another store of the key has signed it, such as one that was restored from the recovery code. */
+  isFromOtherDevice: boolean;
+  /** Whether it has `failed` and its money still counts as `unsettled`. */
+  isReturning: boolean;
+};
 export type HistoryQuery = {
   /** Default: 100. */
   limit?: number;
@@ -31,7 +39,7 @@ export type HistoryQuery = {
 
 const entryCodec = prefixed(
   1,
-  struct<HistoryEntry>({
+  struct<StoredEntry>({
     index: count,
     id: hashCodec,
     kind: enumeration(0, KINDS),
@@ -48,9 +56,11 @@ export class History {
   readonly #ids: Hex[];
 
   private constructor(
-    private readonly table: Table<HistoryEntry>,
+    private readonly table: Table<StoredEntry>,
     /** By ID, the spend of each payment, with which the ledger finds its refunds. */
     readonly spends: Table<Spend>,
+    /** Has the ID of each entry that another store of the key has signed. */
+    private readonly foreignIds: Table<boolean>,
   ) {
     this.#ids = [...table.entries.values()].sort((a, b) => a.index - b.index).map(({ id }) => id);
   }
@@ -59,22 +69,33 @@ export class History {
     return new History(
       await Table.load(store, "history/", entryCodec),
       await Table.load(store, "history-spend/", prefixed(1, spendCodec)),
+      await Table.load(store, "history-foreign/", prefixed(1, bool)),
     );
   }
 
   /** Returns the newest first. */
-  listEntries({ limit = 100, beforeIndex = Number.POSITIVE_INFINITY }: HistoryQuery): HistoryEntry[] {
+  listEntries({
+    limit = 100,
+    beforeIndex = Number.POSITIVE_INFINITY,
+  }: HistoryQuery): Omit<HistoryEntry, "isReturning">[] {
     if (!(limit >= 1)) throw new RangeError(`limit must be at least 1, got ${limit}`);
-    const entries = this.#ids.map((id) => this.findEntry(id) as HistoryEntry);
-    return structuredClone(entries.filter(({ index }) => index < beforeIndex).slice(-limit)).reverse();
+    const entries = this.#ids.map((id) => this.findEntry(id) as StoredEntry);
+    const page = entries.filter(({ index }) => index < beforeIndex).slice(-limit);
+    return structuredClone(
+      page.map((entry) => ({
+        ...entry,
+        paymentId: this.spends.entries.get(entry.id)?.paymentId,
+        isFromOtherDevice: this.foreignIds.entries.has(entry.id),
+      })),
+    ).reverse();
   }
 
-  findEntry(id: Hex): HistoryEntry | undefined {
+  findEntry(id: Hex): StoredEntry | undefined {
     return this.table.entries.get(id);
   }
 
   /** An entry that exists only takes the new amount. */
-  addEntry(entry: Pick<HistoryEntry, "id" | "kind" | "amount"> & Partial<HistoryEntry>): Change[] {
+  addEntry(entry: Pick<StoredEntry, "id" | "kind" | "amount"> & Partial<StoredEntry>): Change[] {
     const existing = this.findEntry(entry.id);
     if (existing !== undefined) return this.table.update(entry.id, { ...existing, amount: entry.amount });
     const index = (this.findEntry(this.#ids.at(-1) ?? "")?.index ?? 0) + 1;
@@ -88,8 +109,26 @@ export class History {
     const oldIds = this.#ids.splice(0, this.#ids.length - MAX_HISTORY_LENGTH);
     return [
       this.table.set(entry.id, { ...defaults, ...entry }),
-      ...oldIds.flatMap((id) => [this.table.delete(id), this.spends.delete(id)]),
+      ...oldIds.flatMap((id) => [this.table.delete(id), this.spends.delete(id), this.foreignIds.delete(id)]),
     ];
+  }
+
+  /** Adds the entry of a payment or transfer. A move to the owner's own lock has none. */
+  addSpend(id: Hex, spend: Spend, status: StoredEntry["status"]): Change[] {
+    const { inputs, owner, payee } = spend;
+    const entry = { id, status, amount: sumAmounts(inputs) };
+    if (payee.kind === "account") {
+      return [...this.addEntry({ ...entry, kind: "payment", counterparty: payee.account }), this.spends.set(id, spend)];
+    }
+    return payee.terms.owner === owner
+      ? []
+      : this.addEntry({ ...entry, kind: "sent", counterparty: payee.terms.owner });
+  }
+
+  /** Adds a paid spend from the ledger, unless it has an entry. */
+  addForeignSpend(id: Hex, spend: Spend): Change[] {
+    const changes = this.findEntry(id) === undefined ? this.addSpend(id, spend, "completed") : [];
+    return changes.length === 0 ? [] : [...changes, this.foreignIds.set(id, true)];
   }
 
   setStatus(id: Hex, status: HistoryEntry["status"]): Change[] {

@@ -1,8 +1,10 @@
 import { platform } from "#platform";
 import { computeSha256 } from "#primitives";
 import { formatHex, type Hex, parseHex, requireValid } from "./codec.js";
-import { generateHex } from "./crypto.js";
+import { computeHash, generateHex, verifySignature } from "./crypto.js";
+import { createPersistenceError, requestPersistentStorage } from "./persistent-storage.js";
 import type { StoreOpener } from "./platform.js";
+import { validatePublicKey } from "./public-key.js";
 import type { Signer } from "./signer.js";
 import { Store } from "./store.js";
 
@@ -41,15 +43,44 @@ function createStoreOpener(networkId: Hex, location: string): StoreOpener {
     Store.open(location, `format 1, wallet ${publicKey} on network ${networkId}`, createIfMissing);
 }
 
+/** Money that is sent to a key for which the wallet cannot sign is lost. */
+async function validateSigner(networkId: Hex, signer: Signer): Promise<void> {
+  const { publicKey } = signer;
+  requireValid(
+    typeof publicKey === "string" && /^[0-9a-f]{64}$/.test(publicKey),
+    `signer.publicKey must be the 32 bytes of an Ed25519 key as 64 lowercase hexadecimal digits, got "${publicKey}"`,
+  );
+  validatePublicKey(publicKey);
+  const message = computeHash(networkId, "wallet/signer-check");
+  const signature = await signer.sign(message);
+  requireValid(
+    typeof signature === "string" &&
+      /^[0-9a-f]{128}$/.test(signature) &&
+      verifySignature(publicKey, message, signature),
+    `signer.sign must return an Ed25519 signature of signer.publicKey=${publicKey} as 128 lowercase hexadecimal digits`,
+  );
+}
+
 export async function openStorage(networkId: Hex, location: string, externalSigner?: Signer): Promise<OpenedStorage> {
   const signer = externalSigner ?? (await platform.loadSigner(location));
   return { signer, store: await createStoreOpener(networkId, location)(signer.publicKey, false) };
 }
 
-/** Generates a key unless `key` is a seed or a signer. A signer's key is not stored. */
+/**
+ * Generates a key unless `key` is a seed or a signer. A signer's key is not stored. A generated key has no other copy, so it
+ * requires persistent storage.
+ */
 export async function createStorage(networkId: Hex, location: string, key?: Hex | Signer): Promise<OpenedStorage> {
   const openStore = createStoreOpener(networkId, location);
-  if (typeof key === "object") return { signer: key, store: await openStore(key.publicKey, true) };
+  if (typeof key === "object") {
+    await validateSigner(networkId, key);
+    return { signer: key, store: await openStore(key.publicKey, true) };
+  }
+  if (key === undefined && !(await requestPersistentStorage())) {
+    throw createPersistenceError(
+      "no key was generated. Show the user a code of generateRecoveryCode(), have it confirmed, and pass it to Wallet.restore, or get persistent storage",
+    );
+  }
   const seed = await platform.createWallet(location, key, openStore);
   return { ...(await openStorage(networkId, location)), seed };
 }

@@ -354,7 +354,8 @@ export class Refresh {
     const proofsById = new Map(statuses.map(({ lock, proof }) => [computeLockId(this.network.networkId, lock), proof]));
     for (const committee of this.committees.registry.committees) {
       const lockIds = [...locks.entries].flatMap(([lockId, { lock, nextOffset }]) => {
-        const isUnknown = isRestored(lockId) || (this.#suspectLockIds.has(lockId) && nextOffset < lock.amount);
+        const isSuspect = this.state.mayBeOlderCopy || this.#suspectLockIds.has(lockId);
+        const isUnknown = isRestored(lockId) || (isSuspect && nextOffset < lock.amount);
         return isUnknown && lock.terms.committeeId === committee.id ? lockId : [];
       });
       const offsets = await this.committees.fetchOffsets(committee, this.owner, lockIds, isRestored);

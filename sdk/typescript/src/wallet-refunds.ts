@@ -5,7 +5,7 @@ import type { Spend } from "./objects.js";
 import type { Change } from "./store.js";
 import { CallError } from "./transport.js";
 import type { WalletContext } from "./wallet-context.js";
-import { type HistoryEntry, MAX_HISTORY_LENGTH } from "./wallet-history.js";
+import { MAX_HISTORY_LENGTH, type StoredEntry } from "./wallet-history.js";
 
 const CHUNK_SIZE = 64;
 const LOOKUP_TIMEOUT_MILLIS = 5_000;
@@ -38,7 +38,7 @@ export async function recordRefunds(context: WalletContext): Promise<void> {
       .catch((error) => (error instanceof CallError ? undefined : Promise.reject(error)));
     if (details === undefined) return;
     const changes = details.flatMap(({ reversal, refundedAmount: amount }, index) => {
-      const { id: spendId, counterparty } = chunk[index] as HistoryEntry;
+      const { id: spendId, counterparty } = chunk[index] as StoredEntry;
       if (reversal !== undefined) return recordFailure(context, spendId);
       const id = computeRefundId(context, spendId);
       return amount === 0n ? [] : history.addEntry({ id, kind: "refund", status: "completed", amount, counterparty });

@@ -1,14 +1,6 @@
 import { encode } from "./codec.js";
 import { computeHash } from "./crypto.js";
-import {
-  computeSpendId,
-  type Invoice,
-  invoiceCodec,
-  type Payee,
-  type Payment,
-  type PaymentId,
-  sumAmounts,
-} from "./objects.js";
+import { computeSpendId, type Invoice, invoiceCodec, type Payee, type Payment, type PaymentId } from "./objects.js";
 import { normalizePublicKey } from "./public-key.js";
 import type { Change } from "./store.js";
 import { describeShortage } from "./wallet-balance.js";
@@ -109,17 +101,11 @@ export class SpendSigner {
     const id = computeSpendId(network.networkId, spend);
     const signedSpend = { spend, signature: await signer.sign(id) };
     const payment = { signedSpend, locks: selections.map(({ provenLock }) => provenLock) };
-    const changes = track(payment);
-    const amount = sumAmounts(spend.inputs);
-    if (payee.kind === "account") {
-      changes.push(
-        ...state.history.addEntry({ id, kind: "payment", amount, counterparty: payee.account }),
-        state.history.spends.set(id, spend),
-      );
-    } else if (payee.terms.owner !== owner) {
-      changes.push(...state.history.addEntry({ id, kind: "sent", amount, counterparty: payee.terms.owner }));
-    }
-    changes.push(...trackFundedCoins(network.networkId, state, spend));
+    const changes = [
+      ...track(payment),
+      ...state.history.addSpend(id, spend, "pending"),
+      ...trackFundedCoins(network.networkId, state, spend),
+    ];
     // A failed write also fails every later wait for durability.
     state.write(changes).catch(() => {});
     return payment;

@@ -129,6 +129,8 @@ export class WalletState {
   readonly unconfirmedRanges = new Map<string, Input>();
   /** Counts the discoveries of coins that another store of the key has signed. */
   foreignOffsetCount = 0;
+  /** True from each opening until the key's transfers have been read after a refresh. Nothing in a store shows that it is a copy. */
+  mayBeOlderCopy = true;
 
   private constructor(
     readonly store: Store,

@@ -106,7 +106,8 @@ export class WalletWatcher {
       const answer = await this.context.arrivals
         .watchFunds(committeeId, hasLongPoll ? LONG_POLL_MILLIS : 0)
         .catch(() => undefined);
-      if (answer?.hasArrival) this.wake();
+      // A synchronization reports the start of an outage through `onError`, and its end through `onBalance`.
+      if (answer?.hasArrival || (answer === undefined) !== failureCount > 0) this.wake();
       failureCount = answer === undefined ? failureCount + 1 : 0;
       if (!hasLongPoll) await sleepInBackground(SHORT_POLL_INTERVAL_MILLIS);
       if (this.context.arrivals.isAtLockLimit) await sleepInBackground(MIN_DELAY_MILLIS);

@@ -3,7 +3,7 @@ import type { Ledger } from "./ledger.js";
 import type { Network } from "./network.js";
 import type { Invoice, Payment } from "./objects.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
-import type { Balance, Wait } from "./wallet-balance.js";
+import { type Balance, listReturningIds, type Wait } from "./wallet-balance.js";
 import { WalletContext, type WalletOptions } from "./wallet-context.js";
 import { EarlierTransfers } from "./wallet-earlier-transfers.js";
 import { LockFunder } from "./wallet-funding.js";
@@ -60,7 +60,7 @@ export class Wallet {
     this.#seed = seed;
   }
 
-  /** Generates and stores a key, unless `options` has a signer. */
+  /** Generates and stores a key, unless `options` has a signer. Without persistent storage, that fails with `ENOTPERSISTENT`. */
   static async create(network: Network, location: string, options: WalletOptions = {}): Promise<Wallet> {
     return Wallet.#load(
       network,
@@ -126,7 +126,9 @@ export class Wallet {
 
   /** Returns the newest entries first, as of the last synchronization. */
   getHistory(query: HistoryQuery = {}): HistoryEntry[] {
-    return this.#context.state.history.listEntries(query);
+    const { state, network } = this.#context;
+    const returningIds = listReturningIds(network.networkId, state);
+    return state.history.listEntries(query).map((entry) => ({ ...entry, isReturning: returningIds.has(entry.id) }));
   }
 
   /**

@@ -621,3 +621,28 @@ test("an evicted terminal restores its recent outcomes, and does not call an old
   await assert.rejects(terminal.getTap({ terminalId: 7n, nonce: "00".repeat(16) }), CorruptStoreError);
   assert.equal(await terminal.getTap(terminal.beginTap(1n).paymentId), undefined);
 });
+
+test("without persistent storage a terminal takes no taps and finishes its reversals", async (context) => {
+  const original = await openTerminal(context, { [SUBMIT]: () => [OVERLOADED], [REVERSE]: failCall });
+  await original.terminal.submit(original.invoice, original.payment, LONG_TIMEOUT);
+  await original.terminal.close();
+  let isGranted = false;
+  platform.persistence = { isGranted: async () => isGranted, request: async () => isGranted };
+  context.after(() => delete platform.persistence);
+  const transport = new MockTransport({ [REVERSE]: () => [VOIDED], [SUBMIT]: () => [ACCEPTED], [PROBE]: () => [] });
+
+  const terminal = await Terminal.open(NETWORK, original.directory, API_KEY, { transport });
+  context.after(() => terminal.close());
+  assert.equal(terminal.hasCapacity(), false);
+  assert.throws(() => terminal.beginTap(280n), { code: "ENOTPERSISTENT", message: /allow the site's notifications/ });
+  await terminal.awaitReversals();
+  assert.equal((await terminal.getTap(original.invoice.paymentId))?.state, "reversed");
+
+  isGranted = true;
+  assert.equal(await terminal.requestPersistentStorage(), true);
+  assert.equal((await submitTap(terminal)).kind, "accepted");
+  const submissionCount = transport.getCalls(SUBMIT).length;
+  isGranted = false;
+  assert.deepEqual(await submitTap(terminal), { kind: "refused", code: "unavailable" });
+  assert.equal(transport.getCalls(SUBMIT).length, submissionCount);
+});

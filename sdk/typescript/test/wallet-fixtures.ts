@@ -315,10 +315,16 @@ export class MockNetwork extends MockTransport {
     for (const index of operatorIndexes) this.operators[index]?.vote(signedSpend.spend);
   }
 
-  /** Asks the whole committee, and settles the payment if five members vote. */
-  submit({ signedSpend: { spend } }: Payment): boolean {
+  /** Asks the whole committee, and returns whether five members vote. */
+  certify({ signedSpend: { spend } }: Payment): boolean {
     const members = this.operators.slice(7 * spend.committeeId, 7 * spend.committeeId + 7);
-    if (members.filter((operator) => operator.vote(spend)).length < 5) return false;
+    return members.filter((operator) => operator.vote(spend)).length >= 5;
+  }
+
+  /** Settles the payment if it is certified. */
+  submit(payment: Payment): boolean {
+    if (!this.certify(payment)) return false;
+    const { spend } = payment.signedSpend;
     const spendId = computeSpendId(networkId, spend);
     if (!this.#decisions.has(spendId)) this.#settle(spend, spendId);
     return true;

@@ -4,7 +4,7 @@ import { decode } from "../src/codec.js";
 import { computeHash, generateHex } from "../src/crypto.js";
 import type { ReleaseOrder } from "../src/gateway.js";
 import { computeOperationId, type LockStatus, signedOperationCodec } from "../src/ledger.js";
-import type { Spend } from "../src/objects.js";
+import { computeSpendId, type Spend } from "../src/objects.js";
 import { Wallet } from "../src/wallet.js";
 import { History } from "../src/wallet-history.js";
 import { openStorage } from "../src/wallet-keys.js";
@@ -125,4 +125,40 @@ test("the refund row that version 0.3.0 kept for a reversed tap is failed", asyn
   context.after(() => upgraded.close());
 
   assert.deepEqual(listEntries(upgraded, "refund"), ["720 failed", "720 completed"]);
+});
+
+test("the payments and the sweep of another device are listed once, also after a restart", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  transport.submit(await wallet.pay(createInvoice(100n)));
+  const other = await openAfterCrash();
+  const invoice = createInvoice(200n);
+  transport.submit(await other.pay(invoice));
+  await other.sweep(NETWORK.ledgerKey);
+
+  await wallet.synchronize();
+  const restarted = await openAfterCrash();
+  await restarted.synchronize();
+
+  const entries = restarted.getHistory();
+  assert.deepEqual(
+    entries.map(({ kind, amount, isFromOtherDevice }) => `${kind} ${amount} ${isFromOtherDevice}`),
+    ["sent 700 true", "payment 200 true", "payment 100 false", "received 1000 false"],
+  );
+  assert.deepEqual(entries[1]?.paymentId, invoice.paymentId);
+});
+
+test("a voided tap is returning while its coins are unsettled", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  const payment = await wallet.pay(createInvoice(100n));
+  transport.voidedIds.add(computeSpendId(NETWORK.networkId, payment.signedSpend.spend));
+  const readState = async () => {
+    const { unsettled } = await wallet.synchronize();
+    const [entry] = wallet.getHistory();
+    return [entry?.status, entry?.isReturning, unsettled];
+  };
+  assert.deepEqual(await readState(), ["failed", true, 100n]);
+
+  transport.submit(payment);
+  assert.deepEqual(await readState(), ["failed", false, 0n]);
 });

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
+import { readdirSync } from "node:fs";
 import { type TestContext, test } from "node:test";
+import { platform } from "#platform";
 import { decode } from "../src/codec.js";
 import { generateHex } from "../src/crypto.js";
 import type { PaymentRequest } from "../src/gateway.js";
@@ -11,9 +13,10 @@ import {
   signedOperationCodec,
 } from "../src/ledger.js";
 import { computeLockId, sumAmounts } from "../src/objects.js";
-import { WebCryptoSigner } from "../src/signer.js";
+import { type Signer, SigningKey, WebCryptoSigner } from "../src/signer.js";
 import { verifyPayment } from "../src/verifier.js";
 import { Wallet } from "../src/wallet.js";
+import { generateRecoveryCode } from "../src/wallet-keys.js";
 import { computeFundedLock } from "../src/wallet-requests.js";
 import { createDirectory } from "./fixtures.js";
 import {
@@ -47,6 +50,39 @@ test("a restored wallet pays only once a quorum has told how far its lock is sig
   for (const operator of transport.operators) operator.isDown = false;
   await restored.synchronize();
   assert.equal((await restored.pay(createInvoice(1n))).signedSpend.spend.inputs[0]?.offset, 300n);
+});
+
+test("without persistent storage a wallet is created only from a recovery code", async (context) => {
+  platform.persistence = { isGranted: async () => false, request: async () => false };
+  context.after(() => delete platform.persistence);
+  const directory = createDirectory();
+
+  await assert.rejects(Wallet.create(NETWORK, directory), { code: "ENOTPERSISTENT", message: /generateRecoveryCode/ });
+  await (await Wallet.restore(NETWORK, directory, generateRecoveryCode())).close();
+});
+
+test("a signer whose key is invalid or not its own creates no wallet", async () => {
+  const key = new SigningKey(generateHex(32));
+  const sign = key.sign.bind(key);
+  const invalidKeys = [
+    `01${key.publicKey}`,
+    key.publicKey.slice(2),
+    key.publicKey.toUpperCase(),
+    "00".repeat(32),
+    `02${"00".repeat(31)}`,
+    Buffer.from(key.publicKey, "hex"),
+    undefined,
+    NETWORK.ledgerKey,
+  ];
+  const signers = [
+    ...invalidKeys.map((publicKey) => ({ publicKey, sign })),
+    { publicKey: key.publicKey, sign: () => "00" },
+  ];
+  const directory = createDirectory();
+  for (const signer of signers as Signer[]) {
+    await assert.rejects(Wallet.create(NETWORK, directory, { signer }), { name: "EncodingError", message: /key/i });
+  }
+  assert.deepEqual(readdirSync(directory), []);
 });
 
 test("concurrent payments with an asynchronous signer do not overlap", async (context) => {
@@ -97,23 +133,27 @@ test("a lock that the user has reclaimed is neither renewed nor locked again", a
   assert.equal((await wallet.synchronize()).account, 1_000n);
 });
 
-test("a restarted wallet sends without the ledger, and not into a retired committee", async (context) => {
+test("a restarted wallet that has synchronized sends without the ledger, and not into a retired committee", async (context) => {
   const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
   transport.startGateways();
   transport.retiredIds.push(0);
   transport.migrationEndKeyHash = 0n;
   await wallet.synchronize();
+  const restarted = await openAfterCrash();
+  const startMillis = performance.now();
+  await restarted.synchronize();
   for (const methodId of [GET_REGISTRY, GET_TIME]) delete transport.handlers[methodId];
 
-  const { kind } = await (await openAfterCrash()).send(NETWORK.ledgerKey, 400n, { requestId: "order-1" });
+  const { kind } = await restarted.send(NETWORK.ledgerKey, 400n, { requestId: "order-1" });
 
   const [request] = transport.getCalls(SUBMIT_PAYMENTS).flatMap((call) => call.request as PaymentRequest[]);
-  const fallbackTimeMillis = NETWORK.genesisTimeMillis + NETWORK.lockLifetimeMillis;
+  const payee = request?.payment.signedSpend.spend.payee;
   assert.equal(kind, "accepted");
-  assert.deepEqual(request?.payment.signedSpend.spend.payee, {
-    kind: "lock",
-    terms: { owner: NETWORK.ledgerKey, committeeId: 1, fallbackTimeMillis },
-  });
+  assert.ok(payee?.kind === "lock");
+  const { fallbackTimeMillis, ...terms } = payee.terms;
+  assert.deepEqual(terms, { owner: NETWORK.ledgerKey, committeeId: 1 });
+  const estimateMillis = Number(fallbackTimeMillis - NETWORK.lockLifetimeMillis - NETWORK.genesisTimeMillis);
+  assert.ok(estimateMillis >= 0 && estimateMillis <= Math.ceil(performance.now() - startMillis), `${estimateMillis}`);
 });
 
 test("a send signs nothing with a lock that has expired since the last synchronization", async (context) => {
@@ -220,7 +260,7 @@ test("a wallet sends from a newer lock when another expires while the ledger is 
   assert.equal((await wallet.send(NETWORK.ledgerKey, 400n, { requestId: "order-1" })).kind, "accepted");
 });
 
-test("each call to an operator names its revoked certificates, also after a restart without the ledger", async (context) => {
+test("each call to an operator names its revoked certificates, also while the ledger is down", async (context) => {
   const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
   transport.startGateways();
   transport.retiredIds.push(0);
@@ -235,10 +275,12 @@ test("each call to an operator names its revoked certificates, also after a rest
     { serial: 1n, operator, revokedNames: ["node-0"], signature: "00".repeat(64) },
   ];
   await wallet.synchronize();
+  const restarted = await openAfterCrash();
+  await restarted.synchronize();
   delete transport.handlers[GET_ANNOUNCEMENTS];
   const call = context.mock.method(transport, "call");
 
-  await (await openAfterCrash()).send(NETWORK.ledgerKey, 400n, { requestId: "order-1" });
+  await restarted.send(NETWORK.ledgerKey, 400n, { requestId: "order-1" });
 
   const endpoints = call.mock.calls
     .map(({ arguments: [endpoint] }) => endpoint)

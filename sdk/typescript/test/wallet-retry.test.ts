@@ -248,6 +248,8 @@ for (const amount of [400n, 1_000n]) {
       transport.startGateways();
       // Both are reopened, and so take equal locks in the same order.
       const [wallet, copy] = [await openAfterCrash(), await openAfterCrash()];
+      // This copy has been open beside the original, so only the conflict shows it the transfer.
+      if (mode === "stale without the index") await copy.synchronize();
       const request = [ANCHORS.ledgerKey, amount, { requestId: "order-1" }] as const;
       const outcome = await wallet.send(...request);
       // The copy's transfer has a later fallback time, and so is another spend.
@@ -291,6 +293,7 @@ test("an older copy whose transfer got a conflict sends nothing until it has rea
   const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
   transport.startGateways();
   const copy = await openAfterCrash();
+  await copy.synchronize();
   const outcome = await wallet.send(...ORDER);
   const workingHandlers = { ...transport.handlers };
   transport.handlers[READ_TRANSFERS] = () => Promise.reject(new CallError("FORBIDDEN", "the mock fails"));
@@ -322,6 +325,15 @@ test("a restored wallet recognizes the request ID of a funding", async (context)
   await assert.rejects(restored.fund(1n, { requestId: "top-up" }), { code: "payment_id_reused" });
   await assert.rejects(restored.send(ANCHORS.ledgerKey, 1n, { requestId: "top-up" }), { code: "payment_id_reused" });
   assert.equal(transport.getCalls(SUBMIT_OPERATIONS).length, 1);
+});
+
+test("a reopened wallet funds no request ID until it has read the key's fundings", async (context) => {
+  const { transport, openAfterCrash } = await createWallet(context);
+  const copy = await openAfterCrash();
+  transport.handlers[READ_FUNDINGS] = () => Promise.reject(new CallError("FORBIDDEN", "the mock fails"));
+
+  await assert.rejects(copy.fund(300n, { requestId: "top-up" }), { name: "CallError" });
+  assert.deepEqual(transport.getCalls(SUBMIT_OPERATIONS), []);
 });
 
 test("a restored wallet refuses a paid invoice, and a funding with the ID of a transfer", async (context) => {

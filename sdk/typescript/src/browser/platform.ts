@@ -32,6 +32,12 @@ export const platform: Platform = {
 
   openDatabase: (...parameters) => IndexedDatabase.open(...parameters),
 
+  persistence: {
+    isGranted: () => navigator.storage.persisted(),
+    // A worker cannot ask, but shares the grant of its origin's pages.
+    request: () => navigator.storage.persist?.() ?? navigator.storage.persisted(),
+  },
+
   openEvictionBackup: (name) => new LocalBackup(`backup/${name}`, MAX_REVERSAL_BACKUP_LENGTH, false),
   openOutcomeBackup: (name) => new LocalBackup(`outcomes/${name}`, MAX_OUTCOME_BACKUP_LENGTH, true),
 

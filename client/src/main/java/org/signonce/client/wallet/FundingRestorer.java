@@ -34,8 +34,8 @@ final class FundingRestorer {
         if (lastRead == null || lastRead.isCompletedExceptionally()) {
             lastRead = readPages(Long.MAX_VALUE, MAX_PAGE_COUNT);
         }
-        // A wallet that knows of no other store of its key also funds while the ledger's history is unavailable.
-        return store.state.lacksEarlierTransfers ? lastRead : lastRead.exceptionally(_ -> null);
+        // A wallet that has just generated its key also funds while the ledger's history is unavailable.
+        return store.state.mayLackTransfers() ? lastRead : lastRead.exceptionally(_ -> null);
     }
 
     /** Returns the lock of the earlier funding with {@code nonce}, or an empty value if there is none. */

@@ -38,7 +38,8 @@ final class OffsetRecovery {
     /** A new lock whose committee has no reachable quorum stays pending until a later call. */
     CompletableFuture<Void> recoverOffsets() {
         List<HeldLock> locks = state.locks.values().stream()
-                .filter(held -> !held.offsetKnown || (held.offsetSuspect && held.getUnsignedAmount() > 0))
+                .filter(held -> !held.offsetKnown
+                        || ((held.offsetSuspect || state.mayBeOlderCopy) && held.getUnsignedAmount() > 0))
                 .toList();
         List<CompletableFuture<Void>> queries = new ArrayList<>();
         for (List<HeldLock> committeeLocks : InputSelector.groupByCommittee(locks)) {

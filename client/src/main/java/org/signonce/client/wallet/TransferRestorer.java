@@ -38,11 +38,11 @@ final class TransferRestorer {
     }
 
     /**
-     * Call this at the end of a refresh. The result never fails. It waits briefly for the first read, so that a short-lived process
-     * leaves a wallet that can send without the ledger.
+     * Call this at the end of a refresh. The result never fails. It waits briefly for the first read, so that a wallet that has
+     * refreshed can send without the ledger.
      */
     CompletableFuture<?> startRead() {
-        if (!state.lacksEarlierTransfers || !lastRead.isDone()) {
+        if (!state.mayLackTransfers() || !lastRead.isDone()) {
             return CompletableFuture.completedFuture(null);
         }
         beginRead(/* followsRefresh= */ true);
@@ -72,11 +72,6 @@ final class TransferRestorer {
             }
             return lastRead;
         });
-    }
-
-    /** Returns whether the ledger lists transfers that the store is known to lack. */
-    boolean isIncomplete() {
-        return state.lacksEarlierTransfers;
     }
 
     private void beginRead(boolean followsRefresh) {
@@ -128,6 +123,7 @@ final class TransferRestorer {
 
                     needsCheckpoint |= state.lacksEarlierTransfers;
                     state.lacksEarlierTransfers &= !isLastRead;
+                    state.mayBeOlderCopy &= !followsRefresh;
                     state.nextTransferHeight = partitions.stream()
                             .mapToLong(partition -> getNextPosition(partition).height())
                             .min()
@@ -136,7 +132,7 @@ final class TransferRestorer {
                         needsCheckpoint = false;
                         context.store().saveCheckpoint();
                     }
-                    return isLastRead;
+                    return !state.mayLackTransfers();
                 });
     }
 

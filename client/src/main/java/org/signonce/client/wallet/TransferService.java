@@ -80,7 +80,7 @@ final class TransferService {
                                         amount,
                                         () -> repeatTransfer(payout, requestKey).orElseGet(() -> {
                                             requests.validateNewKey(requestKey);
-                                            if (refresher.getRestorer().isIncomplete()) {
+                                            if (state.mayLackTransfers()) {
                                                 throw RestoreBarrier.createFailure();
                                             }
                                             return submitTransfer(createTransfer(

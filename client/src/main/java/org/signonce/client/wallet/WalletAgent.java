@@ -85,6 +85,7 @@ public final class WalletAgent {
     public WalletAgent recordKeyOrigin(boolean isKeyNew) {
         if (store.wasEmpty) {
             state.lacksEarlierTransfers = !isKeyNew;
+            state.mayBeOlderCopy = !isKeyNew;
             store.saveCheckpoint();
         }
         return this;

@@ -81,6 +81,9 @@ final class WalletState implements Encodable {
     /** Counts the discoveries of coins that another store of the key has signed. It is not stored. */
     long foreignOffsetCount;
 
+    /** Not stored: true from each opening until the key's transfers have been read after a refresh. */
+    boolean mayBeOlderCopy = true;
+
     /** The last result of {@link CommitteeSelector#computePenalties}, because a payment cannot read the registry. */
     Map<Integer, Long> committeePenalties = new TreeMap<>();
 
@@ -175,6 +178,11 @@ final class WalletState implements Encodable {
             held.offsetSuspect = true;
             recordForeignOffset();
         }
+    }
+
+    /** Returns whether a new transfer could repeat one that another store of the key has made. */
+    boolean mayLackTransfers() {
+        return lacksEarlierTransfers || mayBeOlderCopy;
     }
 
     void recordForeignOffset() {

@@ -231,6 +231,16 @@ final class Shop {
         return device;
     }
 
+    /** Opens a copy of the device's disk on another machine. */
+    Device copyWallet(Device device) {
+        await(device.wallet.awaitDurable());
+        Device copy = restoreWallet(device.key, MANUAL);
+        copy.machine.losePower();
+        copy.machine.replaceDisk(device.machine.getDisk().copyDurable());
+        copy.restartAfterPowerLoss();
+        return copy;
+    }
+
     void restartTerminalAfterPowerLoss() {
         terminalMachine.losePower();
         terminal = TerminalHost.open(

@@ -41,7 +41,12 @@ class WalletClockTest {
     @CsvSource({"-10,false", "-10,true", "10,false", "10,true"})
     void transferWithoutTheLedgerCreatesALockOfOneLifetimeFromTheLastRefresh(long offsetDays, boolean restarts) {
         long refreshMillis = shop.simulation.getWallMillis();
-        stepWallClock(offsetDays, restarts);
+        if (restarts) {
+            // Each opening needs the ledger once before it sends.
+            device.restartAfterPowerLoss();
+            shop.await(device.wallet.refresh());
+        }
+        stepWallClock(offsetDays, /* restarts= */ false);
         shop.isolate("ledger");
 
         Transfer transfer = shop.await(device.wallet.send(shop.credential.merchant(), 400, "gift"));

@@ -29,7 +29,7 @@ class WalletCopyTest {
     @ParameterizedTest
     @CsvSource({"400, false", "400, true", "1000, false", "1000, true"})
     void olderCopyRecognizesARequestId(long amount, boolean refreshesFirst) {
-        Shop.Device copy = copyWallet(original.fundLocks(1_000, 1_000));
+        Shop.Device copy = shop.copyWallet(original.fundLocks(1_000, 1_000));
         Transfer first = sendOrder(original, amount);
         shop.runBatches(3);
         if (refreshesFirst) {
@@ -43,7 +43,7 @@ class WalletCopyTest {
 
     @Test
     void olderCopyRecognizesAListThatSpentALockWhichItNeverHeld() {
-        Shop.Device copy = copyWallet(original);
+        Shop.Device copy = shop.copyWallet(original);
         List<Payout> payouts = List.of(new Payout(recipient, 400), new Payout(recipient, 600));
         shop.await(original.fundLocks(1_000).wallet.sendAll(payouts, "wages"));
         shop.runBatches(3);
@@ -55,18 +55,22 @@ class WalletCopyTest {
 
     @Test
     void olderCopyRecognizesAFunding() {
-        Shop.Device copy = copyWallet(original);
+        Shop.Device copy = shop.copyWallet(original);
         shop.ledger.issueFunds(original.key.getPublicKey(), 1_000);
         Lock lock = shop.await(original.wallet.fund(300, "top-up"));
         shop.runBatches(3);
+        Cancellable loss =
+                shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.READ_FUNDINGS));
 
+        assertThatThrownBy(() -> shop.await(copy.wallet.fund(300, "top-up"))).isInstanceOf(CallFailedException.class);
+        loss.cancel();
         assertThat(shop.await(copy.wallet.fund(300, "top-up"))).isEqualTo(lock);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {400, 1_000})
     void copyThatFindsCoinsSignedElsewhereSendsNothingUntilItHasReadTheTransfers(long amount) {
-        Shop.Device copy = copyWallet(original.fundLocks(1_000, 1_000));
+        Shop.Device copy = shop.copyWallet(original.fundLocks(1_000, 1_000));
         Transfer first = sendOrder(original, amount);
         shop.runBatches(3);
         Cancellable loss = dropTransferReads();
@@ -80,7 +84,8 @@ class WalletCopyTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void spendThatLostItsCoinsToTheSameRequestIsNotReportedAsRefused(boolean restarts) {
-        Shop.Device copy = copyWallet(original.fundLocks(1_000));
+        Shop.Device copy = shop.copyWallet(original.fundLocks(1_000));
+        shop.await(copy.wallet.refresh());
         Transfer first = sendOrder(original, 400);
         shop.runBatches(3);
         Cancellable loss = dropTransferReads();
@@ -108,7 +113,7 @@ class WalletCopyTest {
     void olderCopyReadsABacklogOfItsOwnTransfersToTheEnd() {
         shop.await(original.fundLocks(600).wallet.sendAll(Collections.nCopies(600, new Payout(recipient, 1)), "wages"));
         original.awaitBalance(balance -> balance.unsettled() == 0, Duration.ofSeconds(10));
-        Shop.Device copy = copyWallet(original);
+        Shop.Device copy = shop.copyWallet(original);
         Transfer first = sendOrder(original.fundLocks(400), 400);
         shop.runBatches(3);
         copy.fundLocks(400);
@@ -123,7 +128,8 @@ class WalletCopyTest {
 
     @Test
     void copyWhoseTransferGotAConflictSendsNothingUntilItHasReadTheTransfers() {
-        Shop.Device copy = copyWallet(original.fundLocks(1_000));
+        Shop.Device copy = shop.copyWallet(original.fundLocks(1_000));
+        shop.await(copy.wallet.refresh());
         Transfer first = sendOrder(original, 400);
         shop.runBatches(3);
         Cancellable loss = dropTransferReads();
@@ -148,15 +154,6 @@ class WalletCopyTest {
         sendOrder(original, 1);
 
         assertThat(byteCount.getAsInt() - earlierByteCount).isBetween(1, 2_000);
-    }
-
-    private Shop.Device copyWallet(Shop.Device device) {
-        shop.await(device.wallet.awaitDurable());
-        Shop.Device copy = shop.restoreWallet(device.key, Shop.MANUAL);
-        copy.machine.losePower();
-        copy.machine.replaceDisk(device.machine.getDisk().copyDurable());
-        copy.restartAfterPowerLoss();
-        return copy;
     }
 
     private Cancellable dropTransferReads() {

@@ -270,6 +270,7 @@ class WalletRetryTest {
         assertThat(shop.await(restored.wallet.send(key, amount, "order-1")).spend())
                 .isEqualTo(first.spend());
         assertReuseIsRefused(restored.wallet.send(key, 1, "order-1"));
+        shop.simulation.getNetwork().heal();
         assertThat(shop.await(restored.wallet.send(key, amount, "order-2")).isAccepted())
                 .isTrue();
         assertThat(restored.wallet.getBalance().spendable()).isEqualTo(2_000 - 2 * amount);

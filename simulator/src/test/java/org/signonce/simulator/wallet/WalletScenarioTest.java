@@ -1,0 +1,118 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.signonce.client.wallet.Transfer;
+import org.signonce.client.wallet.WalletException;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.config.Json;
+import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.simulated.SimulatedNetwork;
+
+/** Runs the scenarios that the TypeScript wallet runs too. */
+class WalletScenarioTest {
+    private final Shop shop = new Shop(1);
+    private final SimulatedNetwork network = shop.simulation.getNetwork();
+    private final Shop.Device original = shop.createWallet(Shop.MANUAL);
+    private final Map<String, Shop.Device> devicesByName = new HashMap<>(Map.of("original", original));
+    private final Map<String, Spend> spendsByRequestId = new HashMap<>();
+    private Cancellable outage = Cancellable.NONE;
+
+    static Stream<Named<JsonNode>> listScenarios() {
+        return Json.read(Path.of("..", "sdk", "wallet-scenarios.json"), JsonNode.class)
+                .get("scenarios")
+                .valueStream()
+                .map(scenario -> Named.of(scenario.get("name").asText(), scenario));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listScenarios")
+    void meetsTheExpectationOfEachStep(JsonNode scenario) {
+        original.fundLocks(
+                scenario.get("locks").valueStream().mapToLong(JsonNode::asLong).toArray());
+        scenario.get("steps").forEach(this::runStep);
+    }
+
+    private void runStep(JsonNode step) {
+        String name = step.path("wallet").asText();
+        long amount = step.path("amount").asLong();
+        switch (step.get("do").asText()) {
+            case "copy" -> devicesByName.put(name, shop.copyWallet(original));
+            case "restore" -> devicesByName.put(name, shop.restoreWallet(original.key, Shop.MANUAL));
+            case "restart" -> {
+                shop.await(getDevice(name).wallet.awaitDurable());
+                getDevice(name).restartAfterPowerLoss();
+            }
+            case "send" ->
+                assertThat(sendTransfer(
+                                getDevice(name), amount, step.get("request_id").asText()))
+                        .as(step.toString())
+                        .isEqualTo(step.get("expected").asText());
+            case "tap" -> getDevice(name).payAccepted(amount);
+            case "abandon_tap" -> getDevice(name).signUnusedPayment(amount);
+            case "synchronize" -> shop.await(getDevice(name).wallet.synchronize());
+            case "stop" -> stopService(step.get("service").asText());
+            case "resume" -> {
+                outage.cancel();
+                network.heal();
+                shop.runBatches(3);
+            }
+            case "expect_funds" -> assertFunds(getDevice(name), amount);
+            default -> throw new IllegalArgumentException("unknown step " + step);
+        }
+    }
+
+    private Shop.Device getDevice(String name) {
+        return Objects.requireNonNull(devicesByName.get(name), name);
+    }
+
+    private void stopService(String service) {
+        switch (service) {
+            case "ledger" -> shop.isolate("ledger");
+            case "payment_index" ->
+                outage = network.dropMessages(message -> message.hasMethod(LedgerMethods.READ_TRANSFERS));
+            case "settlement" ->
+                outage = network.dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES));
+            default -> throw new IllegalArgumentException("unknown service " + service);
+        }
+    }
+
+    private String sendTransfer(Shop.Device device, long amount, String requestId) {
+        // A transfer that is signed in a later batch is another spend.
+        shop.runBatches(1);
+        try {
+            Transfer transfer = shop.await(device.wallet.send(shop.credential.merchant(), amount, requestId));
+            if (!transfer.isAccepted()) {
+                return "pending";
+            }
+            return transfer.spend().equals(spendsByRequestId.put(requestId, transfer.spend()))
+                    ? "repeated"
+                    : "accepted";
+        } catch (CallFailedException exception) {
+            return exception.getCode() == ErrorCode.UNAVAILABLE ? "unavailable" : exception.toString();
+        } catch (WalletException exception) {
+            return exception.getCode() == WalletException.Code.PAYMENT_ID_REUSED ? "reused" : exception.toString();
+        }
+    }
+
+    private void assertFunds(Shop.Device device, long expectedAmount) {
+        for (int batchCount = 0; batchCount < 20; batchCount++) {
+            shop.runBatches(1);
+            shop.await(device.wallet.synchronize());
+        }
+        assertThat(device.wallet.getBalance().unsettled()).isZero();
+        assertThat(device.getTotalFunds()).isEqualTo(expectedAmount);
+    }
+}
