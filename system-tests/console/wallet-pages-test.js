@@ -1,62 +1,24 @@
 // Usage: node wallet-pages-test.js CHROMIUM WALLET_URL TILL_URL SCREENSHOT_DIRECTORY
 import assert from "node:assert/strict";
-import { chromium } from "playwright-core";
+import {
+  countRecoveryStores,
+  createFundedWallet,
+  createPhone,
+  createWallet,
+  expectText,
+  openPage,
+  payTill,
+  REVERSAL_URL,
+  runTest,
+  SUBMISSION_URL,
+  saveScreenshot,
+  setPersistence,
+  submitForm,
+  tillUrl,
+  walletUrl,
+} from "./page-fixtures.js";
 
 /** @typedef {import("playwright-core").Page} Page */
-
-const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
-const SUBMISSION_URL = /\/calls\/400\?/;
-const REVERSAL_URL = /\/calls\/405\?/;
-const [executablePath, walletUrl = "", tillUrl = "", screenshotDirectory = ""] = process.argv.slice(2);
-const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-/** @type {Error[]} */
-const pageErrors = [];
-
-/** Each context has its own storage, as a phone has. */
-async function createPhone() {
-  const phone = await browser.newContext(PHONE);
-  phone.setDefaultTimeout(90_000);
-  phone.on("weberror", (error) => pageErrors.push(error.error()));
-  return phone;
-}
-
-/** @param {import("playwright-core").BrowserContext} phone @param {string} url */
-async function openPage(phone, url) {
-  const page = await phone.newPage();
-  await page.goto(url);
-  return page;
-}
-
-/** @param {Page} page @param {string} selector @param {RegExp} text */
-async function expectText(page, selector, text) {
-  await page.locator(selector, { hasText: text }).first().waitFor().catch(async (error) => {
-    throw new Error(`${error.message}\nThe page shows:\n${await page.innerText("body")}`);
-  });
-}
-
-/** @param {Page} page @param {string} selector @param {Record<string, string>} fields */
-async function submitForm(page, selector, fields = {}) {
-  await page.locator(selector).evaluate((form) => form.closest("details")?.setAttribute("open", ""));
-  for (const [name, value] of Object.entries(fields)) await page.fill(`${selector} [name=${name}]`, value);
-  await page.click(`${selector} button`);
-}
-
-/** @param {Page} page @param {string} name */
-async function saveScreenshot(page, name) {
-  await page.screenshot({ path: `${screenshotDirectory}/${name}.png`, fullPage: true });
-  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), PHONE.viewport.width, name);
-}
-
-async function createWallet() {
-  const page = await openPage(await createPhone(), walletUrl);
-  await submitForm(page, "#create");
-  await expectText(page, "#recovery-code", /-/);
-  const recoveryCode = await page.innerText("#recovery-code");
-  await saveScreenshot(page, "recovery-code");
-  await submitForm(page, "#confirm-backup");
-  await expectText(page, "#balance", /^0\.00$/);
-  return { page, recoveryCode, address: String(await page.textContent("#address")) };
-}
 
 const { page: wallet, recoveryCode } = await createWallet();
 const friend = await createWallet();
@@ -161,22 +123,10 @@ async function checkLostPhone() {
   await wallet.context().close();
   const mistypedCode = recoveryCode.replace(/^./, (digit) => (digit === "0" ? "1" : "0"));
   await submitForm(friend.page, "#recover", { code: mistypedCode });
-  await expectText(friend.page, "#status", /does not match its checksum/);
+  await expectText(friend.page, "#status", /recovery code is incomplete or mistyped/);
   await submitForm(friend.page, "#recover", { code: recoveryCode.toUpperCase().replaceAll("-", " ") });
   await expectText(friend.page, "#status", /^Recovered 35\.00\.$/);
   await expectText(friend.page, "#balance", /^40\.00$/);
-}
-
-async function createFundedWallet() {
-  const created = await createWallet();
-  await submitForm(created.page, "#top-up");
-  await expectText(created.page, "#balance", /^50\.00$/);
-  return created;
-}
-
-/** @param {Page} page */
-function countRecoveryStores(page) {
-  return page.evaluate(async () => (await indexedDB.databases()).filter(({ name }) => name?.includes("recovery")).length);
 }
 
 async function checkReloadBeforeBackupLeavesNoWallet() {
@@ -205,6 +155,11 @@ async function checkPendingTransferIsPaidOnce() {
   await expectText(page, "#status", /^Sent 10\.00$/);
   assert.equal(await page.isVisible("#transfers"), false);
   await expectText(recipient.page, "#balance", /^10\.00$/);
+  // Playwright dismisses the question about an equal transfer.
+  await submitForm(page, "#send", transfer);
+  await expectText(page, "#status", /^Nothing was sent\.$/);
+  assert.equal(await page.innerText("#balance"), "40.00");
+  page.once("dialog", (dialog) => dialog.accept());
   await submitForm(page, "#send", transfer);
   await expectText(recipient.page, "#balance", /^20\.00$/);
   await expectText(page, "#balance", /^30\.00$/);
@@ -245,15 +200,16 @@ async function checkInterruptedRecoveryFinishes() {
   await page.context().unroute(SUBMISSION_URL);
   await expectText(page, "#status", /^Recovered 49\.00\.$/);
   await expectText(page, "#balance", /^49\.00$/);
-  assert.equal(await countRecoveryStores(page), 0);
+  const deadlineMillis = performance.now() + 90_000;
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.locator("#old-keys button").dispatchEvent("click");
+  while ((await countRecoveryStores(page)) > 0) assert.ok(performance.now() < deadlineMillis, "the lost wallet's store is kept");
   await page.context().close();
 }
 
 async function checkLostStoreIsRefused() {
   const page = await openPage(await createPhone(), tillUrl);
   await page.waitForSelector("main");
-  const isPersistent = await page.evaluate(() => navigator.storage.persisted());
-  assert.throws(() => assert.ok(isPersistent), assert.AssertionError, "known issue: a browser may evict a wallet's key and a terminal's undecided taps and older outcomes");
   await page.goto(new URL("config.json", tillUrl).href);
   await page.evaluate(async () => {
     for (const { name } of await indexedDB.databases()) {
@@ -261,11 +217,11 @@ async function checkLostStoreIsRefused() {
     }
   });
   await page.goto(tillUrl);
-  await expectText(page, "#status", /is corrupt: it holds 0 of 1/);
+  await expectText(page, "#status", /data in the browser is damaged/);
   await page.context().close();
 }
 
-/** The deletion stands for an eviction, which takes an origin's databases and caches. */
+/** The deletion stands for an eviction, which takes an origin's databases and caches once they are no longer persistent. */
 async function checkEvictedTillReversesFailedTap() {
   const { page: shopper } = await createFundedWallet();
   const page = await openPage(await createPhone(), tillUrl);
@@ -275,8 +231,9 @@ async function checkEvictedTillReversesFailedTap() {
   await submitForm(shopper, "#enter-invoice", { invoice: String(await page.getAttribute("#invoice-link:visible", "href")) });
   await submitForm(shopper, "#pay");
   await submitForm(page, "#enter-payment", { payment: await shopper.locator("#payment-code:visible").inputValue() });
-  await expectText(page, "#status", /^Not paid/);
+  await expectText(page, "#status", /^Not paid\. The network is busy or unreachable/);
 
+  await setPersistence(page, "denied");
   await page.goto(new URL("config.json", tillUrl).href);
   const session = await page.context().newCDPSession(page);
   await session.send("Storage.clearDataForOrigin", { origin: new URL(tillUrl).origin, storageTypes: "indexeddb,cache_storage" });
@@ -284,6 +241,7 @@ async function checkEvictedTillReversesFailedTap() {
   await page.context().unroute(SUBMISSION_URL);
   await Promise.all([page.waitForResponse((response) => REVERSAL_URL.test(response.url()) && response.ok()), page.goto(tillUrl)]);
   await page.waitForFunction(() => Object.keys(localStorage).every((key) => !key.startsWith("signonce/backup/")));
+  await page.locator("#storage:visible").waitFor();
   await Promise.all([page.context().close(), shopper.context().close()]);
 }
 
@@ -299,10 +257,7 @@ async function evictAndReload(page) {
 async function checkEvictedPagesKeepTheLastSaleAndReportTheLostKey() {
   const { page: shopper } = await createFundedWallet();
   const page = await openPage(await createPhone(), tillUrl);
-  await submitForm(page, "#charge", { amount: "3" });
-  await submitForm(shopper, "#enter-invoice", { invoice: String(await page.getAttribute("#invoice-link:visible", "href")) });
-  await submitForm(shopper, "#pay");
-  await submitForm(page, "#enter-payment", { payment: await shopper.locator("#payment-code:visible").inputValue() });
+  await payTill(shopper, page, "3");
   await expectText(page, "#status", /^Paid 3\.00$/);
 
   await Promise.all([page, shopper].map(evictAndReload));
@@ -316,7 +271,7 @@ async function checkEvictedPagesKeepTheLastSaleAndReportTheLostKey() {
   await Promise.all([page.context().close(), shopper.context().close()]);
 }
 
-try {
+await runTest(async () => {
   await checkLostStoreIsRefused();
   await checkEvictedTillReversesFailedTap();
   await checkEvictedPagesKeepTheLastSaleAndReportTheLostKey();
@@ -328,8 +283,4 @@ try {
   await checkReloadBeforeBackupLeavesNoWallet();
   await checkPendingTransferIsPaidOnce();
   await checkInterruptedRecoveryFinishes();
-  assert.deepEqual(pageErrors, []);
-  console.log("passed");
-} finally {
-  await browser.close();
-}
+});

@@ -1,12 +1,15 @@
-import { CallError, type Codec, decode, Network, parseHex, WalletError } from "@signonce/sdk";
+import { type Codec, decode, Network, type PaymentId, parseHex } from "@signonce/sdk";
 import { encode as encodeQrCode } from "uqr";
+import { describeError, UserError } from "./errors.js";
 
 /** The content of `config.json`, beside the pages. Only a test network has a `top_up_url`. */
 type PageConfig = { gateway_urls: string[]; acquirer?: string; top_up_url?: string };
 /** `code` is an encoded invoice or payment. A result repeats the code of its payment. */
 export type TapMessage =
-  | { kind: "invoice" | "cancellation" | "payment"; code: string }
-  | { kind: "result"; code: string; isAccepted: boolean };
+  { kind: "invoice" | "payment"; code: string } | { kind: "result"; code: string; isAccepted: boolean };
+
+/** The wallet page's release delay. A till takes longer to scan a code than a gate takes to read a tap. */
+export const CODE_LIFETIME_MILLIS = 60_000;
 
 /** Carries a tap between two tabs of one browser, as NFC does between two devices. */
 export const tapChannel = new BroadcastChannel("signonce/tap");
@@ -16,13 +19,18 @@ export function sendTapMessage(message: TapMessage): void {
 }
 
 export async function loadConfig(): Promise<{ network: Network; config: PageConfig }> {
-  if (!isSecureContext) throw new Error("Open this page with https://.");
-  const [network, response] = await Promise.all([Network.load("network.json"), fetch("config.json")]);
-  return { network, config: await response.json() };
+  if (!isSecureContext) throw new UserError("Open this page with https://.");
+  const [network, config] = await Promise.all([
+    Network.load("network.json"),
+    fetch("config.json").then((response) => response.json()),
+  ]).catch((cause) => {
+    throw new UserError("The page could not load its settings. Check your connection and reload.", { cause });
+  });
+  return { network, config };
 }
 
-/** A browser spares `localStorage` when it evicts databases. If that storage is full, nothing is kept. */
-export function saveEvictionBackup(key: string, text: string): void {
+/** Writes to `localStorage`, which a browser spares when it evicts databases. If that storage is full, nothing is kept. */
+export function saveLocalItem(key: string, text: string): void {
   try {
     localStorage.setItem(key, text);
   } catch (error) {
@@ -48,15 +56,9 @@ export function showStatus(text: string, style: "success" | "failure" | "muted" 
   Object.assign(getElement("#status"), { textContent: text, className: style });
 }
 
-function describeError(error: Error & { code?: string }): string {
-  if (error.code === "EBUSY") return "This page is open in another tab. Use that one, or close it and reload.";
-  if (error instanceof CallError) return "The network did not answer. Check your connection and try again.";
-  const message = error instanceof WalletError ? error.explanation : error.message;
-  return message.replace(/^./, (letter) => letter.toUpperCase()).replace(/\.?$/, ".");
-}
-
 export function showError(error: unknown): void {
-  showStatus(describeError(error as Error), "failure");
+  if (!(error instanceof UserError)) console.error(error);
+  showStatus(describeError(error), "failure");
 }
 
 /** Runs `action` for each submission. The button is disabled meanwhile, and the input is kept after an error. */
@@ -91,14 +93,19 @@ export function formatAmount(amount: bigint): string {
   return `${amount / 100n}.${String(amount % 100n).padStart(2, "0")}`;
 }
 
+/** The form that the console and the back office look up. */
+export function formatPaymentId({ terminalId, nonce }: PaymentId): string {
+  return `${terminalId}-${nonce}`;
+}
+
 export function parseAmount(text: string): bigint {
   const match = /^(\d{0,15})(?:[.,](\d{0,2}))?$/.exec(text);
   if (match === null) {
-    throw new RangeError("Enter an amount with at most two decimals and no thousands separator, such as 1000 or 2.80.");
+    throw new UserError("Enter an amount with at most two decimals and no thousands separator, such as 1000 or 2.80.");
   }
   const [, whole = "", fraction = ""] = match;
   const amount = BigInt(whole + fraction.padEnd(2, "0"));
-  if (amount === 0n) throw new RangeError("Enter an amount above zero, such as 2.80.");
+  if (amount === 0n) throw new UserError("Enter an amount above zero, such as 2.80.");
   return amount;
 }
 
@@ -106,7 +113,7 @@ export function decodeCode<T>(codec: Codec<T>, code: string, description: string
   try {
     return decode(codec, parseHex(code.toLowerCase()));
   } catch (cause) {
-    throw new Error(`That is not a complete ${description}. Scan or copy it again.`, { cause });
+    throw new UserError(`That is not a complete ${description}. Scan or copy it again.`, { cause });
   }
 }
 

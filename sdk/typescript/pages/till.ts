@@ -1,23 +1,28 @@
 import {
+  CallError,
+  EncodingError,
   encode,
   formatHex,
   type Invoice,
   invoiceCodec,
   paymentCodec,
+  type RefusalCode,
   type TapOutcome,
   type TapRecord,
   Terminal,
 } from "@signonce/sdk";
 import { type IDBPDatabase, openDB } from "idb";
 import {
+  CODE_LIFETIME_MILLIS,
   decodeCode,
   drawQrCode,
   formatAmount,
+  formatPaymentId,
   getElement,
   handleForm,
   loadConfig,
   parseAmount,
-  saveEvictionBackup,
+  saveLocalItem,
   sendTapMessage,
   setText,
   setVisible,
@@ -27,22 +32,72 @@ import {
   takeFragmentParameter,
   tapChannel,
 } from "./common.js";
+import { NETWORK_FAILURE_TEXT, UserError } from "./errors.js";
+import { holdRequest } from "./open-requests.js";
 
 const API_KEY_ITEM = "signonce/till/apiKey";
 const RECENT_TAPS_NAME = "recent-taps";
 /** A cashier can wait longer than a gate. */
 const TAP_TIMEOUT_MILLIS = 10_000;
+const KEY_CHECK_TIMEOUT_MILLIS = 3_000;
+const KEY_CHECK_INTERVAL_MILLIS = 10_000;
+const INVALID_KEY_TEXT = "That API key is not valid. Copy it again, or ask your acquirer for a new one.";
 
-function describeFailure(outcome: TapOutcome): string {
+let isSignedOut = false;
+
+function describeFailure(outcome: TapOutcome, requestAgeMillis: number): string {
   switch (outcome.kind === "refused" ? outcome.code : outcome.kind) {
     case "unauthenticated":
       return "This till’s API key is not valid. Ask your acquirer for a new one.";
+    // A wallet's release of an unused code causes this refusal too. No code is older than its request.
     case "conflict":
-      return "The wallet has spent this money already.";
+      return requestAgeMillis < CODE_LIFETIME_MILLIS
+        ? "The wallet has used this money elsewhere or taken it back. It must go online, and pay a new request."
+        : "The code has expired or is no longer valid. Request the payment again, and take the new code within a minute.";
     case "lock_expired":
+    case "insufficient_votes":
+    case "unknown_committee":
       return "The wallet must go online before it can pay.";
+    case "reversal_key_unregistered":
+      return "This shop cannot take payments. Contact your acquirer.";
+    case "wrong_amount":
+    case "wrong_payee":
+      return "The code is for another amount or shop. Request the payment again.";
+    case "timed_out":
+    case "unavailable":
+    case "quorum_unavailable":
+    case "no_time_bound":
+    case "overloaded":
+      return "The network is busy or unreachable. Request the payment again in a moment.";
     default:
-      return "Request the payment again.";
+      return "The network has refused the code. Request the payment again.";
+  }
+}
+
+function describeRefundFailure(code: RefusalCode): string {
+  switch (code) {
+    case "unauthenticated":
+      return "This till’s API key is not valid. Ask your acquirer for a new one.";
+    case "refund_limit_exceeded":
+    case "refund_id_reused":
+      return "All or part of that sale has been refunded already. Check it in the back office.";
+    case "insufficient_funds":
+      return "The shop’s account has too little money.";
+    case "reversed":
+      return "That sale has been reversed, so the customer gets the money back anyway.";
+    default:
+      return "The network has refused it. Check the sale in the back office.";
+  }
+}
+
+/** A gateway authenticates a lookup before it asks the ledger. */
+async function checkApiKey(terminal: Terminal): Promise<"valid" | "invalid" | "unknown"> {
+  try {
+    await terminal.findPayment({ terminalId: terminal.terminalId, nonce: "0".repeat(32) }, KEY_CHECK_TIMEOUT_MILLIS);
+    return "valid";
+  } catch (error) {
+    if (!(error instanceof CallError)) throw error;
+    return error.code === "UNAUTHENTICATED" ? "invalid" : "unknown";
   }
 }
 
@@ -60,6 +115,7 @@ type RecentTaps = { lastRequest?: TapReference; lastSale?: TapReference };
 class TillPage {
   readonly #recentTaps: RecentTaps;
   #invoice: Invoice | undefined;
+  #releaseRequest = () => {};
   #isBusy = false;
 
   constructor(
@@ -74,23 +130,42 @@ class TillPage {
   async start(): Promise<void> {
     await this.#showLastOutcome();
     handleForm("#charge", (getField) => this.#requestPayment(parseAmount(getField("amount"))));
-    handleForm("#enter-payment", (getField) => this.#takePayment(getField("payment")));
+    handleForm("#enter-payment", (getField) => {
+      // A scanner appends to what the field holds.
+      getElement<HTMLFormElement>("#enter-payment").reset();
+      return this.#takePayment(getField("payment"));
+    });
+    handleForm("#keep-data", () => this.#requestPersistence());
     handleForm("#refund", () => this.#refundLastSale());
     getElement("#cancel").addEventListener("click", () => this.#closeInvoice());
     tapChannel.addEventListener("message", ({ data }: MessageEvent<TapMessage>) => {
-      if (data.kind === "payment") this.#takePayment(data.code).catch(showError);
+      if (data.kind === "payment" && !isSignedOut) this.#takePayment(data.code).catch(showError);
     });
     this.#showSections();
     setVisible("#setup", false);
     setVisible("main", true);
   }
 
+  /** Chromium grants persistent storage to a site that may show notifications, is installed, or is used often. */
+  async #requestPersistence(): Promise<void> {
+    if (!(await this.terminal.requestPersistentStorage())) await globalThis.Notification?.requestPermission();
+    if (!(await this.terminal.requestPersistentStorage())) {
+      throw new UserError(
+        "The browser has not agreed. Allow notifications in this site’s settings, or install the page as an app from the browser’s menu, and try again. A private window never keeps data.",
+      );
+    }
+    this.#showSections();
+    showStatus("The till is ready.", "success");
+  }
+
   async #requestPayment(amount: bigint): Promise<void> {
-    if (!this.terminal.hasCapacity()) throw new Error("The network is busy or unreachable. Try again in a moment.");
+    if (!(await this.terminal.requestPersistentStorage())) return this.#showSections();
+    if (!this.terminal.hasCapacity()) throw new UserError("The network is busy or unreachable. Try again in a moment.");
     const invoice = this.terminal.beginTap(amount);
     await this.#saveRecentTaps({
       lastRequest: { nonce: invoice.paymentId.nonce, amount: String(amount), timeMillis: Date.now() },
     });
+    this.#releaseRequest = await holdRequest(invoice);
     this.#invoice = invoice;
     const code = formatHex(encode(invoiceCodec, invoice));
     const link = new URL(`wallet.html#invoice=${code}`, location.href).href;
@@ -102,7 +177,8 @@ class TillPage {
   }
 
   #closeInvoice(): void {
-    if (this.#invoice) sendTapMessage({ kind: "cancellation", code: formatHex(encode(invoiceCodec, this.#invoice)) });
+    this.#releaseRequest();
+    getElement<HTMLFormElement>("#enter-payment").reset();
     this.#invoice = undefined;
     this.#showSections();
   }
@@ -114,14 +190,18 @@ class TillPage {
     // A late or repeated code changes no outcome, so the status keeps that of the last request.
     if (invoice === undefined) return this.#showLastOutcome();
     if (invoice.paymentId.nonce !== payment.signedSpend.spend.paymentId.nonce)
-      throw new Error("That code pays another request.");
+      throw new UserError("That code pays another request. Let the customer scan this one.");
     this.#closeInvoice();
     await this.#runExclusively("Checking the payment…", async () => {
       const outcome = await this.terminal.submit(invoice, payment, { timeoutMillis: TAP_TIMEOUT_MILLIS });
       sendTapMessage({ kind: "result", code, isAccepted: outcome.kind === "accepted" });
       if (outcome.kind !== "accepted") {
-        if (outcome.kind === "refused" && outcome.code === "unauthenticated") localStorage.removeItem(API_KEY_ITEM);
-        throw new Error(`Not paid. ${describeFailure(outcome)}`);
+        if (outcome.kind === "refused" && outcome.code === "unauthenticated") await signOut(this.terminal);
+        if (!this.terminal.isStoragePersistent)
+          throw new UserError("Not paid. The browser no longer keeps this till’s data.");
+        throw new UserError(
+          `Not paid. ${describeFailure(outcome, Date.now() - (this.#recentTaps.lastRequest?.timeMillis ?? 0))}`,
+        );
       }
       await this.#showLastOutcome();
     });
@@ -133,14 +213,19 @@ class TillPage {
     if (!confirm(`Refund ${formatAmount(amount)} to the last customer?`)) return this.#showLastOutcome();
     await this.#runExclusively("Refunding…", async () => {
       const tap = await this.#getTap(sale);
-      if (tap === undefined) throw new Error("Not refunded: this till no longer has that sale.");
+      if (tap === undefined) throw new UserError("Not refunded: this till no longer has that sale.");
       const { refundId = 1 } = sale;
       await this.#saveRecentTaps({ lastSale: { ...sale, refund: "requested" } });
-      const outcome = await this.terminal.refund({ spend: tap.spend, refundId: BigInt(refundId), amount });
+      const outcome = await this.terminal
+        .refund({ spend: tap.spend, refundId: BigInt(refundId), amount })
+        .catch((cause) => {
+          if (!(cause instanceof CallError)) throw cause;
+          throw new UserError(`The refund is not confirmed. ${NETWORK_FAILURE_TEXT} It is paid only once.`, { cause });
+        });
       if (outcome.kind === "refused") {
         // A refusal is final for its ID. No ID can refund the whole amount a second time.
         await this.#saveRecentTaps({ lastSale: { ...sale, refund: undefined, refundId: refundId + 1 } });
-        throw new Error(`Not refunded: ${outcome.code.replaceAll("_", " ")}.`);
+        throw new UserError(`Not refunded. ${describeRefundFailure(outcome.code)}`);
       }
       await this.#saveRecentTaps({ lastSale: { ...sale, refund: "confirmed" } });
       showStatus(`Refunded ${formatAmount(amount)}`, "success");
@@ -173,8 +258,11 @@ class TillPage {
 
   #showSections(): void {
     const isIdle = !this.#isBusy && this.#invoice === undefined;
-    const sale = this.#recentTaps.lastSale;
-    setVisible("#sale", isIdle);
+    const { lastRequest, lastSale: sale } = this.#recentTaps;
+    setText("#request-id", lastRequest?.nonce === sale?.nonce ? "" : this.#describeId(lastRequest));
+    setText("#last-id", this.#describeId(sale));
+    setVisible("#storage", isIdle && !this.terminal.isStoragePersistent);
+    setVisible("#sale", isIdle && this.terminal.isStoragePersistent);
     setVisible("#invoice", this.#invoice !== undefined);
     setVisible("#last-sale", isIdle && sale !== undefined);
     if (sale === undefined) return;
@@ -186,6 +274,10 @@ class TillPage {
     setVisible("#refund", this.canRefund && sale.refund !== "confirmed");
   }
 
+  #describeId(tap: TapReference | undefined): string {
+    return tap ? `Payment ID\n${formatPaymentId({ terminalId: this.terminal.terminalId, nonce: tap.nonce })}` : "";
+  }
+
   #getTap({ nonce }: TapReference): Promise<TapRecord | undefined> {
     return this.terminal.getTap({ terminalId: this.terminal.terminalId, nonce });
   }
@@ -194,7 +286,7 @@ class TillPage {
   async #saveRecentTaps(change: RecentTaps): Promise<void> {
     const { store, done } = this.database.transaction(RECENT_TAPS_NAME, "readwrite", { durability: "strict" });
     await Promise.all([store.put(Object.assign(this.#recentTaps, change), RECENT_TAPS_NAME), done]);
-    saveEvictionBackup(this.database.name, JSON.stringify(this.#recentTaps));
+    saveLocalItem(this.database.name, JSON.stringify(this.#recentTaps));
   }
 }
 
@@ -209,7 +301,29 @@ async function restoreLastSale(terminal: Terminal, database: IDBPDatabase): Prom
   return { lastSale: tap?.state === "accepted" && lastRequest.nonce !== lastSale?.nonce ? lastRequest : lastSale };
 }
 
+/** The reversals of the closed terminal resume with the next key of the same merchant and terminal. */
+async function signOut(terminal: Terminal): Promise<void> {
+  localStorage.removeItem(API_KEY_ITEM);
+  isSignedOut = true;
+  setVisible("main", false);
+  await terminal.close();
+  setVisible("#setup", true);
+}
+
+/** Repeats the check of a key that was accepted while the network did not answer. */
+async function recheckApiKey(terminal: Terminal): Promise<void> {
+  let verdict = "unknown";
+  while (verdict === "unknown" && !isSignedOut) {
+    await new Promise((resolve) => setTimeout(resolve, KEY_CHECK_INTERVAL_MILLIS));
+    verdict = await checkApiKey(terminal);
+  }
+  if (verdict !== "invalid") return;
+  await signOut(terminal);
+  throw new UserError(INVALID_KEY_TEXT);
+}
+
 async function openTill(apiKey: string): Promise<void> {
+  showStatus("Opening the till…");
   const { network, config } = await loadConfig();
   const [, merchant, terminalName] = apiKey.split("_");
   const isMerchantKey = terminalName === "merchant";
@@ -218,8 +332,17 @@ async function openTill(apiKey: string): Promise<void> {
     acquirer: config.acquirer,
     gatewayUrls: config.gateway_urls,
     terminalId: isMerchantKey ? 1n : undefined,
+  }).catch((cause) => {
+    throw cause instanceof EncodingError ? new UserError(INVALID_KEY_TEXT, { cause }) : cause;
   });
-  localStorage.setItem(API_KEY_ITEM, apiKey);
+  const verdict = await checkApiKey(terminal);
+  if (verdict === "invalid") {
+    await terminal.close();
+    throw new UserError(INVALID_KEY_TEXT);
+  }
+  if (verdict === "unknown") recheckApiKey(terminal).catch(showError);
+  showStatus(verdict === "unknown" ? "The network did not confirm the API key. The till keeps checking it." : "");
+  saveLocalItem(API_KEY_ITEM, apiKey);
   const database = await openDB(`signonce-page/${storeName}`, 1, {
     upgrade: (created) => created.createObjectStore(RECENT_TAPS_NAME),
   });
@@ -228,7 +351,17 @@ async function openTill(apiKey: string): Promise<void> {
   await new TillPage(terminal, isMerchantKey, database, recentTaps).start();
 }
 
-handleForm("#sign-in", (getField) => openTill(getField("apiKey")));
+handleForm("#sign-in", (getField) => {
+  if (!isSignedOut) return openTill(getField("apiKey"));
+  // The forms are bound to the closed terminal.
+  location.hash = new URLSearchParams({ key: getField("apiKey") }).toString();
+  return location.reload();
+});
 const knownApiKey = takeFragmentParameter("key") ?? localStorage.getItem(API_KEY_ITEM);
 if (knownApiKey === null) setVisible("#setup", true);
-else openTill(knownApiKey).catch(showError);
+else {
+  openTill(knownApiKey).catch((error) => {
+    showError(error);
+    setVisible("#setup", error instanceof UserError);
+  });
+}

@@ -1,6 +1,7 @@
 import { CallError, type Hex, type Wallet, WalletError } from "@signonce/sdk";
 import { type IDBPDatabase, openDB } from "idb";
 import { formatAmount, showError, showStatus } from "./common.js";
+import { describeError } from "./errors.js";
 import { abbreviateKey, renderNotices } from "./wallet-view.js";
 
 const STORE_NAME = "transfers";
@@ -41,7 +42,13 @@ export class PendingTransfers {
     await Promise.all([store.add(request), done]);
     this.requests.add(request);
     this.#renderRequests();
-    if (!(await this.#attemptTransfer(request))) this.#repeatTransfer(request).catch(showError);
+    showStatus(`Sending ${formatAmount(amount)}…`);
+    if (await this.#attemptTransfer(request)) return;
+    showStatus(
+      `The network has not confirmed the transfer of ${formatAmount(amount)}. It is pending, so do not send it again.`,
+      "failure",
+    );
+    this.#repeatTransfer(request).catch(showError);
   }
 
   async #repeatTransfer(request: TransferRequest): Promise<void> {
@@ -61,10 +68,7 @@ export class PendingTransfers {
     } catch (error) {
       if (error instanceof CallError) return false;
       if (!(error instanceof WalletError)) throw error;
-      showStatus(
-        `${failureText} ${error.code === "insufficient_funds" ? "Too little money can pay now." : "Try again later."}`,
-        "failure",
-      );
+      showStatus(`${failureText} ${describeError(error)}`, "failure");
     }
     const { store, done } = this.#beginWrite();
     this.requests.delete(request);

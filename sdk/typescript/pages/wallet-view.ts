@@ -1,25 +1,36 @@
 import { type Balance, formatPublicKey, type Hex, type HistoryEntry } from "@signonce/sdk";
-import { formatAmount, getElement, setText, setVisible } from "./common.js";
+import { formatAmount, formatPaymentId, getElement, setText, setVisible } from "./common.js";
 
-const ENTRY_LABELS: Record<HistoryEntry["kind"], [label: string, sign: string]> = {
-  payment: ["Paid", "−"],
-  sent: ["Sent to", "−"],
-  received: ["Received", "+"],
-  top_up: ["Topped up", "+"],
-  refund: ["Refund", "+"],
-};
-const STATUS_LABELS: Record<HistoryEntry["status"], string> = {
-  pending: " · pending",
-  completed: "",
-  failed: " · not charged",
+const ENTRY_LABELS: Record<HistoryEntry["kind"], [completed: string, otherwise: string]> = {
+  payment: ["Paid", "Payment to"],
+  sent: ["Sent to", "Transfer to"],
+  received: ["Received", "Incoming transfer"],
+  top_up: ["Topped up", "Top-up"],
+  refund: ["Refund", "Refund"],
 };
 
 export function abbreviateKey(key: Hex): string {
   return formatPublicKey(key).replace(/^(.{6}).*(.{4})$/, "$1…$2");
 }
 
-function createTextElement(tagName: string, textContent: string): HTMLElement {
-  return Object.assign(document.createElement(tagName), { textContent });
+export function formatTime(timeMillis: number): string {
+  return new Date(timeMillis).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+}
+
+export function sumAmounts(entries: readonly HistoryEntry[], getAmount = ({ amount }: HistoryEntry) => amount): bigint {
+  return entries.reduce((sum, entry) => sum + getAmount(entry), 0n);
+}
+
+function getSignedAmount({ kind, amount }: HistoryEntry): bigint {
+  return kind === "payment" || kind === "sent" ? -amount : amount;
+}
+
+function formatSignedAmount(amount: bigint): string {
+  return amount < 0n ? `−${formatAmount(-amount)}` : `+${formatAmount(amount)}`;
+}
+
+export function createTextElement(tagName: string, textContent: string, className = ""): HTMLElement {
+  return Object.assign(document.createElement(tagName), { textContent, className });
 }
 
 export function renderNotices(selector: string, texts: readonly string[]): void {
@@ -27,10 +38,16 @@ export function renderNotices(selector: string, texts: readonly string[]): void 
   setVisible(selector, texts.length > 0);
 }
 
-export function renderBalance({ spendable, pending, account, unsettled, awaitingReclaim }: Balance): void {
+/** Divides `unsettled` as the rows of `entries` do. */
+export function renderBalance(balance: Balance, entries: readonly HistoryEntry[]): void {
+  const { spendable, pending, account, unsettled, awaitingReclaim } = balance;
+  let returningAmount = sumAmounts(entries.filter(({ isReturning }) => isReturning));
+  // A part of a failed payment can return before the rest.
+  if (returningAmount > unsettled) returningAmount = unsettled;
   const details: [bigint, string][] = [
     [pending + account, "is on its way to this wallet."],
-    [unsettled, "is being paid, and returns if the payment fails."],
+    [unsettled - returningAmount, "is being paid, and returns if the payment fails."],
+    [returningAmount, "is returning from a failed payment."],
     [awaitingReclaim, "returns by itself when its lock ends."],
   ];
   const sentences = details.flatMap(([amount, text]) => (amount > 0n ? `${formatAmount(amount)} ${text}` : []));
@@ -38,18 +55,56 @@ export function renderBalance({ spendable, pending, account, unsettled, awaiting
   setText("#balance-details", sentences.join(" "));
 }
 
-export function renderHistory(entries: readonly HistoryEntry[]): void {
-  const items = entries.map(({ kind, status, amount, counterparty, timeMillis }) => {
-    const [label, sign] = ENTRY_LABELS[kind];
-    const time = new Date(timeMillis).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
-    const item = document.createElement("li");
-    item.append(
-      createTextElement("span", counterparty === undefined ? label : `${label} ${abbreviateKey(counterparty)}`),
-      createTextElement(status === "failed" ? "s" : "strong", sign + formatAmount(amount)),
-      createTextElement("small", time + STATUS_LABELS[status]),
-    );
-    return item;
-  });
-  getElement("#history").replaceChildren(...items);
-  setVisible("#no-history", items.length === 0);
+function describeState({ status, isReturning, isFromOtherDevice, timeMillis }: HistoryEntry): string {
+  const time = formatTime(timeMillis);
+  if (status === "failed") return `${time} · ${isReturning ? "failed, the money is returning" : "not charged"}`;
+  if (status === "pending") return `${time} · pending`;
+  return isFromOtherDevice ? `On another device with this wallet’s recovery code · seen ${time}` : time;
+}
+
+function createEntryRow(entry: HistoryEntry): HTMLElement {
+  const { id, kind, status, counterparty, paymentId } = entry;
+  const label = ENTRY_LABELS[kind][status === "completed" ? 0 : 1];
+  const row = document.createElement("li");
+  row.append(
+    createTextElement("span", counterparty === undefined ? label : `${label} ${abbreviateKey(counterparty)}`),
+    createTextElement(status === "failed" ? "s" : "strong", formatSignedAmount(getSignedAmount(entry))),
+    createTextElement("small", describeState(entry)),
+  );
+  if (paymentId !== undefined) row.append(createTextElement("small", formatPaymentId(paymentId), "code"));
+  else if (kind === "sent" || kind === "received") row.append(createTextElement("small", id, "code"));
+  return row;
+}
+
+/**
+ * Returns a row for the part of the balance that no entry explains: entries beyond the history's length, and money that another
+ * device has received or moved from the account. Money in transit can precede its entry, so there is no such row meanwhile.
+ */
+function createRemainderRows(balance: Balance, entries: readonly HistoryEntry[]): HTMLElement[] {
+  const { spendable, pending, account, unsettled, awaitingReclaim, reserved } = balance;
+  const chargedEntries = entries.filter(({ status }) => status !== "failed");
+  const amount = spendable + awaitingReclaim + reserved - sumAmounts(chargedEntries, getSignedAmount);
+  if (amount === 0n || pending + account + unsettled > 0n) return [];
+  const row = document.createElement("li");
+  row.append(
+    createTextElement("span", "Other changes"),
+    createTextElement("strong", formatSignedAmount(amount)),
+    createTextElement("small", "Not recorded on this device"),
+  );
+  return [row];
+}
+
+/** Shows the first `rowCount` of `entries`, which are the whole history. */
+export function renderHistory(balance: Balance, entries: readonly HistoryEntry[], rowCount: number): void {
+  const hasOlder = entries.length > rowCount;
+  const rows = [
+    ...entries.slice(0, rowCount).map(createEntryRow),
+    ...(hasOlder ? [] : createRemainderRows(balance, entries)),
+  ];
+  const list = getElement("#history");
+  // Replacing equal rows would clear the selection of an ID that the user is copying.
+  if (list.children.length !== rows.length || rows.some((row, index) => !row.isEqualNode(list.children.item(index))))
+    list.replaceChildren(...rows);
+  setVisible("#no-history", rows.length === 0);
+  setVisible("#show-older", hasOlder);
 }

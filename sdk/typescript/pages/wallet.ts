@@ -1,81 +1,67 @@
+import { formatPublicKey, type Hex, parsePublicKey, Wallet } from "@signonce/sdk";
 import {
-  computeSpendId,
-  encode,
-  formatHex,
-  formatPublicKey,
-  generateRecoveryCode,
-  type Hex,
-  type HistoryEntry,
-  invoiceCodec,
-  parsePublicKey,
-  paymentCodec,
-  Wallet,
-} from "@signonce/sdk";
-import {
-  decodeCode,
+  CODE_LIFETIME_MILLIS,
   drawQrCode,
   formatAmount,
   getElement,
   handleForm,
   loadConfig,
   parseAmount,
-  saveEvictionBackup,
+  saveLocalItem,
   sendTapMessage,
   setText,
   setVisible,
   showError,
   showStatus,
-  type TapMessage,
-  takeFragmentParameter,
-  tapChannel,
 } from "./common.js";
+import { NETWORK_FAILURE_TEXT, UserError } from "./errors.js";
+import { Checkout, requireFunds, takeLinkedRequest } from "./wallet-checkout.js";
 import { Recoveries } from "./wallet-recoveries.js";
+import { runSetup } from "./wallet-setup.js";
 import { PendingTransfers } from "./wallet-transfers.js";
-import { abbreviateKey, renderBalance, renderHistory } from "./wallet-view.js";
+import { abbreviateKey, formatTime, renderBalance, renderHistory } from "./wallet-view.js";
 
-/** A till takes longer to scan a code than a gate takes to read a tap. */
-const RELEASE_DELAY_MILLIS = 60_000;
-const HISTORY_LIMIT = 50;
+/** The page reports an outage after this time, and keeps trying. */
+const CALL_TIMEOUT_MILLIS = 8_000;
+const HISTORY_PAGE_SIZE = 50;
+/** An equal transfer within this time needs a confirmation. */
+const REPETITION_WINDOW_MILLIS = 24 * 3_600_000;
 
 function parseAddress(text: string): string {
   try {
     return parsePublicKey(text);
   } catch (cause) {
-    throw new Error("That address is incomplete or mistyped. Copy it again; nothing was sent.", { cause });
+    throw new UserError("That address is incomplete or mistyped. Copy it again; nothing was sent.", { cause });
   }
 }
 
 class WalletPage {
-  #invoiceCode = "";
-  #shownSpendId: Hex | undefined;
+  readonly checkout: Checkout;
+  #historyRowCount = HISTORY_PAGE_SIZE;
 
   constructor(
     readonly wallet: Wallet,
     readonly transfers: PendingTransfers,
     readonly recoveries: Recoveries,
     readonly topUpUrl: string | undefined,
-  ) {}
+  ) {
+    this.checkout = new Checkout(wallet, () => this.#renderWallet());
+  }
 
   start(): void {
     handleForm("#top-up", () => this.#requestTopUp());
-    handleForm("#enter-invoice", (getField) => this.showInvoice(getField("invoice").replace(/^.*invoice=/, "")));
-    handleForm("#pay", () => this.#payInvoice());
     handleForm("#send", (getField) =>
       this.#sendTransfer(parseAddress(getField("recipient")), parseAmount(getField("amount"))),
     );
     handleForm("#recover", (getField) => this.recoveries.startRecovery(getField("code")));
-    getElement("#decline").addEventListener("click", () => setVisible("#invoice", false));
-    getElement("#close-payment").addEventListener("click", () => setVisible("#payment", false));
-    tapChannel.addEventListener("message", ({ data }) => this.#handleTapMessage(data));
-    addEventListener("hashchange", () => {
-      const code = takeFragmentParameter("invoice");
-      if (code !== undefined) this.showInvoice(code);
+    getElement("#show-older").addEventListener("click", () => {
+      this.#historyRowCount += HISTORY_PAGE_SIZE;
+      this.#renderWallet();
     });
     const address = formatPublicKey(this.wallet.publicKey);
     setText("#address", address);
     drawQrCode("#address-qr", address);
     setVisible("#top-up", this.topUpUrl !== undefined);
-    setVisible("#backup", false);
     setVisible("main", true);
     this.#renderWallet();
     this.transfers.resumeTransfers();
@@ -86,133 +72,97 @@ class WalletPage {
         setVisible("#offline", false);
         this.#renderWallet();
       },
-      onError: () => setVisible("#offline", true),
+      onError: (error) => {
+        const isOutage = ["CallError", "WalletError"].includes((error as Error).name);
+        if (isOutage) setVisible("#offline", true);
+        else showError(error);
+        this.#renderWallet();
+      },
     });
   }
 
-  showInvoice(code: string): void {
-    const { amount, payee } = decodeCode(invoiceCodec, code, "payment request");
-    this.#invoiceCode = code;
-    showStatus("");
-    setText("#invoice-amount", formatAmount(amount));
-    setText("#invoice-payee", `To merchant ${abbreviateKey(payee)}`);
-    setVisible("#payment", false);
-    setVisible("#invoice", true);
-    scrollTo(0, 0);
+  #listEntries() {
+    return this.wallet.getHistory({ limit: Number.POSITIVE_INFINITY });
   }
 
   #renderWallet(): void {
-    renderBalance(this.wallet.getBalance());
-    renderHistory(this.wallet.getHistory({ limit: HISTORY_LIMIT }));
-    if (this.#getPaymentStatus() !== "pending") setVisible("#payment", false);
-  }
-
-  #getPaymentStatus(): HistoryEntry["status"] | undefined {
-    return this.wallet.getHistory({ limit: Number.POSITIVE_INFINITY }).find(({ id }) => id === this.#shownSpendId)
-      ?.status;
-  }
-
-  #handleTapMessage(message: TapMessage): void {
-    if (message.kind === "invoice") this.showInvoice(message.code);
-    if (message.kind === "cancellation" && message.code === this.#invoiceCode) setVisible("#invoice", false);
-    if (message.kind === "result" && message.code === getElement<HTMLInputElement>("#payment-code").value) {
-      setVisible("#payment", false);
-      if (message.isAccepted) showStatus("Paid", "success");
-      else showStatus("The payment failed, and costs you nothing.", "failure");
-    }
-  }
-
-  #requireFunds(amount: bigint): void {
-    const { spendable } = this.wallet.getBalance();
-    if (spendable < amount)
-      throw new Error(`You have ${formatAmount(spendable)}. Add ${formatAmount(amount - spendable)} first.`);
+    const [balance, entries] = [this.wallet.getBalance(), this.#listEntries()];
+    renderBalance(balance, entries);
+    renderHistory(balance, entries, this.#historyRowCount);
+    this.checkout.showOutcome();
   }
 
   async #requestTopUp(): Promise<void> {
-    const response = await fetch(this.topUpUrl as string, { method: "POST", body: this.wallet.publicKey }).catch(
-      (cause) => {
-        throw new Error("The network did not answer. Check your connection and try again.", { cause });
-      },
-    );
-    if (!response.ok) throw new Error("The top-up failed. Try again in a moment.");
-  }
-
-  async #payInvoice(): Promise<void> {
-    const invoice = decodeCode(invoiceCodec, this.#invoiceCode, "payment request");
-    // An invoice that is already signed needs no funds.
-    const payment = await this.wallet.pay(invoice).catch((error) => {
-      if (error.code === "insufficient_funds") this.#requireFunds(invoice.amount);
-      throw error;
+    showStatus("Adding money…");
+    const request = { method: "POST", body: this.wallet.publicKey, signal: AbortSignal.timeout(CALL_TIMEOUT_MILLIS) };
+    const response = await fetch(this.topUpUrl as string, request).catch((cause) => {
+      const timeoutText = "The top-up is not confirmed, and may still arrive. Check your balance before you try again.";
+      throw new UserError(request.signal.aborted ? timeoutText : NETWORK_FAILURE_TEXT, { cause });
     });
-    this.#shownSpendId = computeSpendId(this.wallet.network.networkId, payment.signedSpend.spend);
-    const status = this.#getPaymentStatus();
-    if (status === "completed") throw new Error("That request is already paid.");
-    if (status === "failed")
-      throw new Error("The payment of that request failed, and cost you nothing. Ask for a new request.");
-    const code = formatHex(encode(paymentCodec, payment));
-    getElement<HTMLInputElement>("#payment-code").value = code;
-    sendTapMessage({ kind: "payment", code });
-    setVisible("#invoice", false);
-    setVisible("#payment", true);
-    this.#renderWallet();
-    // Upper case selects the denser alphanumeric mode.
-    drawQrCode("#payment-qr", code.toUpperCase());
+    if (!response.ok) throw new UserError("The top-up failed. Try again in a moment.");
+    showStatus("");
   }
 
-  async #sendTransfer(recipient: string, amount: bigint): Promise<void> {
-    if (recipient === this.wallet.publicKey) throw new Error("That is your own address; nothing was sent.");
+  async #sendTransfer(recipient: Hex, amount: bigint): Promise<void> {
+    if (recipient === this.wallet.publicKey) throw new UserError("That is your own address; nothing was sent.");
     if (this.transfers.hasTransfer(recipient, amount)) {
-      throw new Error(
+      throw new UserError(
         "An equal transfer is still pending, so this one was not sent. To pay a second time, wait for its outcome.",
       );
     }
-    this.#requireFunds(amount);
+    requireFunds(this.wallet, amount);
+    if (!this.#confirmRepetition(recipient, amount)) return showStatus("Nothing was sent.");
     await this.transfers.startTransfer(recipient, amount);
     this.#renderWallet();
+  }
+
+  /** Asks the user only if the history has a recent equal transfer. */
+  #confirmRepetition(recipient: Hex, amount: bigint): boolean {
+    const earlier = this.#listEntries().find(
+      (entry) =>
+        entry.kind === "sent" &&
+        entry.status !== "failed" &&
+        entry.counterparty === recipient &&
+        entry.amount === amount &&
+        Date.now() - entry.timeMillis < REPETITION_WINDOW_MILLIS,
+    );
+    return (
+      earlier === undefined ||
+      confirm(
+        `You have already sent ${formatAmount(amount)} to ${abbreviateKey(recipient)} (${formatTime(earlier.timeMillis)}). Send it a second time?`,
+      )
+    );
   }
 }
 
 async function openPage(): Promise<void> {
-  const invoiceCode = takeFragmentParameter("invoice");
+  const linkedRequest = takeLinkedRequest();
   const { network, config } = await loadConfig();
   const name = `wallet/${network.networkId}`;
-  const options = { gatewayUrls: config.gateway_urls, releaseDelayMillis: RELEASE_DELAY_MILLIS };
+  // A lost wallet shows no code to a till, so it keeps the default release delay.
+  const recoveryOptions = { gatewayUrls: config.gateway_urls, timeoutMillis: CALL_TIMEOUT_MILLIS };
+  const options = { ...recoveryOptions, releaseDelayMillis: CODE_LIFETIME_MILLIS };
   const markerKey = `signonce-page/${name}`;
-  const startPage = async (wallet: Wallet) => {
-    saveEvictionBackup(markerKey, wallet.publicKey);
-    // A lost wallet shows no code to a till, so it keeps the default release delay.
-    const recoveries = new Recoveries(wallet, { gatewayUrls: config.gateway_urls });
-    const page = new WalletPage(wallet, await PendingTransfers.open(wallet), recoveries, config.top_up_url);
-    page.start();
-    if (invoiceCode !== undefined) page.showInvoice(invoiceCode);
-  };
-  let recoveryCode = "";
-  // The wallet exists only once its code is confirmed, so that a reload cannot leave one whose code is lost.
-  handleForm("#create", () => {
-    recoveryCode = generateRecoveryCode();
-    setText("#recovery-code", recoveryCode);
-    setVisible("#setup", false);
-    setVisible("#backup", true);
-  });
-  handleForm("#confirm-backup", async () => {
-    const wallet = await Wallet.restore(network, name, recoveryCode, options);
-    recoveryCode = "";
-    setText("#recovery-code", "");
-    await startPage(wallet);
-  });
-  try {
-    await startPage(await Wallet.open(network, name, options));
-  } catch (error) {
-    const { code } = error as { code?: string };
-    if (code === "EBUSY" && invoiceCode !== undefined) sendTapMessage({ kind: "invoice", code: invoiceCode });
-    if (code !== "ENOENT") throw error;
+  const wallet = await Wallet.open(network, name, options).catch((error) => {
+    if (error.code === "EBUSY" && linkedRequest !== undefined) {
+      sendTapMessage({ kind: "invoice", code: linkedRequest.code });
+      throw new UserError(
+        "The wallet is open in another tab, which now shows this request. Pay there, or close that tab and reload this one.",
+      );
+    }
+    if (error.code !== "ENOENT") throw error;
     if (localStorage.getItem(markerKey) !== null)
       showStatus(
         "The browser has deleted your wallet. Create a new one, and recover the money with your recovery code.",
         "failure",
       );
-    setVisible("#setup", true);
-  }
+    return runSetup((recoveryCode) => Wallet.restore(network, name, recoveryCode, options));
+  });
+  saveLocalItem(markerKey, wallet.publicKey);
+  const recoveries = new Recoveries(wallet, recoveryOptions);
+  const page = new WalletPage(wallet, await PendingTransfers.open(wallet), recoveries, config.top_up_url);
+  page.start();
+  await page.checkout.start(linkedRequest);
 }
 
 addEventListener("error", ({ error }) => showError(error));

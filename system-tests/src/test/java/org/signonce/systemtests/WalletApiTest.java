@@ -47,11 +47,21 @@ class WalletApiTest {
                 .build());
     }
 
-    /** Runs in a copy of the npm package, which {@link ConsoleTest} may install at the same time. */
     @Test
     void pagesPayRefundSendAndRecoverAtPhoneWidth() throws Exception {
+        runPagesTest("wallet-pages-test.js");
+    }
+
+    @Test
+    void pagesGiveTheCauseOfEachFailure() throws Exception {
+        runPagesTest("page-messages-test.js");
+    }
+
+    /** Runs in a copy of the npm package, which {@link ConsoleTest} may install at the same time. */
+    private static void runPagesTest(String scriptName) throws Exception {
+        NodeSpec guarantor = CLUSTER.getDeployment().listNodes(Role.GUARANTOR).getFirst();
         Path directory = CLUSTER.createDirectory("browser").toAbsolutePath();
-        for (String name : List.of("package.json", "package-lock.json", "wallet-pages-test.js")) {
+        for (String name : List.of("package.json", "package-lock.json", "page-fixtures.js", scriptName)) {
             Files.copy(Path.of("console", name), directory.resolve(name));
         }
         runProcess(directory, "npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit");
@@ -61,12 +71,16 @@ class WalletApiTest {
         assertThat(runProcess(
                         directory,
                         "node",
-                        "wallet-pages-test.js",
+                        scriptName,
                         runProcess(Path.of(".."), "scripts/test-prerequisites", "chromium")
                                 .strip(),
                         pages.walletUrl(),
                         pages.tillUrl(),
-                        Path.of("target", "screenshots").toAbsolutePath()))
+                        Path.of("target", "screenshots").toAbsolutePath(),
+                        CLUSTER.getCluster()
+                                .findProcess(guarantor)
+                                .orElseThrow()
+                                .pid()))
                 .contains("passed");
     }
 
