@@ -42,6 +42,7 @@ import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.storage.StorageException;
 
@@ -53,7 +54,7 @@ class WalletSystemTest {
             new ClusterExtension(ClusterExtension.createSmallTopology().build());
 
     @Test
-    void walletThatTheCommandHasCreatedReadsNoEarlierTransfers() throws Exception {
+    void reopenedWalletNeedsTheLedgerOnceBeforeItSends() throws Exception {
         Path directory = CLUSTER.createDirectory("wallet");
         runWalletCommand(
                 "create", directory, "--cluster", CLUSTER.getDeployment().directory());
@@ -61,11 +62,15 @@ class WalletSystemTest {
                 Wallet.open(CLUSTER.getNetwork(), directory, WalletConfig.DEFAULT.withAutomaticMaintenance(false)));
         PublicKey recipient = ClusterExtension.generateKey().getPublicKey();
 
-        List<Throwable> failures = runWhilePaused(
+        Callable<List<Throwable>> sendWithoutLedger = () -> runWhilePaused(
                 CLUSTER.getDeployment().listNodes(Role.LEDGER),
                 List.of(() -> catchThrowable(() -> wallet.send(recipient, 1, "order-1"))));
 
-        assertThat(failures).extracting("code").containsExactly(WalletException.Code.INSUFFICIENT_FUNDS);
+        assertThat(sendWithoutLedger.call()).extracting("code").containsExactly(ErrorCode.UNAVAILABLE);
+        assertThatThrownBy(() -> wallet.send(recipient, 1, "order-1")).isInstanceOf(WalletException.class);
+        assertThat(sendWithoutLedger.call())
+                .extracting("code")
+                .containsExactly(WalletException.Code.INSUFFICIENT_FUNDS);
     }
 
     /** Pausing the ledger keeps the next batch from being sealed, however slow this machine is. */
