@@ -137,7 +137,7 @@ export const CONCURRENT_CASES = {
   },
   async "merchant that never registered the key"() {
     const [wallet, key] = [await cluster.createWallet(1000), generateKey()];
-    const { api_key } = await cluster.requireCommand("merchant", "api-key", "--merchant", key.publicKey, "--terminal", 1);
+    const { api_key } = await cluster.requireCommand("merchant", "api-key", "--offline", "--merchant", key.publicKey, "--terminal", 1);
     const merchant = { account: key.publicKey, terminalApiKey: api_key };
     const tap = await cluster.signTap(wallet, merchant, 700);
     const answers = [await submitTap(merchant, tap), await reverseTap(merchant, tap, 0, 5000)];

@@ -67,6 +67,7 @@ class KeyProtectionTest {
             runCommand(
                             "merchant",
                             "api-key",
+                            "--offline",
                             "--merchant",
                             merchant,
                             "--terminal",

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.client.Terminal;
 import org.signonce.client.Wallet;
 import org.signonce.client.ledger.LedgerClient;
@@ -267,6 +268,23 @@ class BackOfficeTest {
                                 ClusterExtension.generateKey().getPublicKey())
                         .stderr())
                 .contains("is no merchant of this acquirer");
+    }
+
+    @Test
+    void apiKeyIsIssuedOnlyForAMerchant() {
+        PublicKey account = ClusterExtension.generateKey().getPublicKey();
+
+        CommandResult refusal = CLUSTER.runCommand("merchant", "api-key", "--merchant", account);
+
+        assertThat(refusal.exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(refusal.stderr()).contains("is no merchant of this acquirer");
+        assertThat(refusal.stdout()).isEmpty();
+        CLUSTER.runCommand("merchant", "api-key", "--merchant", account, "--offline")
+                .requireSuccess();
+        assertThat(CLUSTER.runCommand("merchant", "api-key", "--merchant", merchant.key.getPublicKey())
+                        .requireSuccess()
+                        .stderr())
+                .isEmpty();
     }
 
     @Test

@@ -1,36 +1,45 @@
 package org.signonce.cli.merchant;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.ByteArrayInputStream;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.Output;
 import org.signonce.protocol.api.gateway.GatewayCredential;
-import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 
 /** Calls the HTTP API, and tries the gateways in turn while they are unavailable. Every request may be repeated. */
 final class ApiClient implements AutoCloseable {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RESPONSE_TIMEOUT = RETRY_TIMEOUT.dividedBy(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -40,46 +49,68 @@ final class ApiClient implements AutoCloseable {
     private static final int HTTP_PORT_OFFSET = 2;
 
     private final List<URI> urls;
+    private final CloseableHttpClient client;
     private final GatewayCredential credential;
-    private final Output output;
-    private final HttpClient client;
+    private final Consumer<String> onProgress;
+    private final Duration responseTimeout;
     private int urlIndex;
 
     private interface BodyReader<T> {
         T readBody(InputStream body) throws IOException;
     }
 
-    /** Without {@code urls}, it calls the gateways of {@code acquirer}, or of the only one. */
+    /** An answer that another attempt at the same URL would get too. */
+    private static final class InvalidUrlException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        InvalidUrlException(String message) {
+            super(message);
+        }
+    }
+
     ApiClient(
+            List<URI> urls,
+            CloseableHttpClient client,
+            GatewayCredential credential,
+            Consumer<String> onProgress,
+            Duration responseTimeout) {
+        this.urls = urls;
+        this.client = client;
+        this.credential = credential;
+        this.onProgress = onProgress;
+        this.responseTimeout = responseTimeout;
+    }
+
+    /**
+     * Without {@code urls}, it calls the gateways of {@code acquirer}, or of the only one. A given URL may be that of a
+     * proxy, so the JVM's trust store then counts besides the acquirer's CA.
+     */
+    static ApiClient open(
             NetworkDirectory network,
             @Nullable String acquirer,
             List<URI> urls,
             GatewayCredential credential,
             Output output)
             throws IOException {
+        urls.forEach(ApiClient::requireBaseUrl);
         List<String> acquirers = acquirer == null && !urls.isEmpty()
                 ? network.listAcquirers()
                 : List.of(network.resolveAcquirer(acquirer));
-        List<Endpoint> gateways = network.gatewayGroups().stream()
+        List<URI> gatewayUrls = network.gatewayGroups().stream()
                 .flatMap(group -> group.members().stream())
                 .filter(gateway -> acquirers.contains(gateway.organization()))
+                .map(gateway -> new Endpoint(gateway.organization(), gateway.host(), gateway.port() + HTTP_PORT_OFFSET))
+                .map(service -> URI.create("https://" + service.toAddress()))
                 .toList();
-        this.urls = !urls.isEmpty()
-                ? urls
-                : gateways.stream()
-                        .map(gateway ->
-                                new Endpoint(gateway.organization(), gateway.host(), gateway.port() + HTTP_PORT_OFFSET))
-                        .map(service -> URI.create("https://" + service.toAddress()))
-                        .toList();
-        if (!this.urls.stream().allMatch(url -> "https".equals(url.getScheme()))) {
-            throw new IllegalArgumentException("--url must start with https://, got " + urls);
-        }
-        this.credential = credential;
-        this.output = output;
-        client = HttpClient.newBuilder()
-                .sslContext(createTlsContext(network, gateways))
-                .connectTimeout(CONNECT_TIMEOUT)
-                .build();
+        List<String> caCertificates = acquirers.stream()
+                .map(name -> Objects.requireNonNull(network.getCaCertificates().get(name)))
+                .toList();
+        return new ApiClient(
+                urls.isEmpty() ? gatewayUrls : urls,
+                HttpsClients.createClient(caCertificates, !urls.isEmpty(), SystemDefaultDnsResolver.INSTANCE),
+                credential,
+                output::printProgress,
+                RESPONSE_TIMEOUT);
     }
 
     static String encodeComponent(String text) {
@@ -88,97 +119,152 @@ final class ApiClient implements AutoCloseable {
 
     /** Sends a GET if {@code body} is null, and otherwise a POST. */
     JsonNode fetchJson(String path, @Nullable Object body) throws InterruptedException {
-        return sendRequest(path, body, ApiClient::readJson);
+        return sendRequest(path, body, responseTimeout, input -> {
+            JsonNode json = readJson(input);
+            if (!json.isObject()) {
+                throw new IOException("the response is incomplete, or no JSON object");
+            }
+            return json;
+        });
     }
 
     InputStream openResponse(String path, @Nullable Object body) throws InterruptedException {
-        return sendRequest(path, body, input -> new TimedInputStream(input, DOWNLOAD_IDLE_TIMEOUT));
+        return sendRequest(path, body, DOWNLOAD_IDLE_TIMEOUT, input -> input);
     }
 
-    private static JsonNode readJson(InputStream body) throws IOException {
-        try (var input = new TimedInputStream(body, RESPONSE_TIMEOUT)) {
-            return Json.getMapper().readValue(input, JsonNode.class);
+    @Override
+    public void close() {
+        client.close(CloseMode.IMMEDIATE);
+    }
+
+    private static void requireBaseUrl(URI url) {
+        if (!"https".equals(url.getScheme())
+                || url.getRawAuthority() == null
+                || url.getRawUserInfo() != null
+                || url.getRawQuery() != null
+                || url.getRawFragment() != null) {
+            throw new IllegalArgumentException(
+                    "--url must start with https://, and have the form https://HOST[:PORT][/PATH], got " + url);
         }
     }
 
-    private <T> T sendRequest(String path, @Nullable Object body, BodyReader<T> reader) throws InterruptedException {
+    /** Returns a missing node if {@code body} is no JSON. */
+    private static JsonNode readJson(InputStream body) throws IOException {
+        try (body) {
+            return Json.getMapper().readTree(body.readAllBytes());
+        } catch (JsonProcessingException _) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    private <T> T sendRequest(String path, @Nullable Object body, Duration idleTimeout, BodyReader<T> reader)
+            throws InterruptedException {
         long startNanos = System.nanoTime();
+        Map<URI, String> failuresByUrl = new LinkedHashMap<>();
+        Set<URI> invalidUrls = new HashSet<>();
         for (int attempt = 0; ; attempt++) {
-            String failure;
+            URI url = urls.get(urlIndex);
+            boolean hasUntriedUrl = attempt + 1 < urls.size();
             try {
-                HttpResponse<InputStream> response =
-                        client.send(createRequest(path, body), HttpResponse.BodyHandlers.ofInputStream());
-                if (response.statusCode() == 200) {
-                    return reader.readBody(response.body());
+                return reader.readBody(openBody(createRequest(url, path, body, idleTimeout), hasUntriedUrl));
+            } catch (IOException exception) {
+                String certificateDefect = findCertificateDefect(exception);
+                if (certificateDefect != null || exception instanceof InvalidUrlException) {
+                    invalidUrls.add(url);
                 }
-                failure = readServerFailure(response, attempt + 1 < urls.size());
-            } catch (IOException _) {
-                failure = "no valid answer from " + urls.get(urlIndex);
+                String cause = Objects.requireNonNullElse(exception.getMessage(), exception.toString());
+                failuresByUrl.put(url, url + ": " + Objects.requireNonNullElse(certificateDefect, cause));
+            }
+            String failures = String.join("; ", failuresByUrl.values());
+            if (invalidUrls.containsAll(urls)) {
+                throw new CommandException(ExitCode.USAGE, "invalid_url", failures);
             }
             if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
                 throw new CommandException(
-                        ExitCode.UNAVAILABLE, "unavailable", failure + "; it is safe to repeat this command");
+                        ExitCode.UNAVAILABLE, "unavailable", failures + "; it is safe to repeat this command");
             }
             if (attempt == 0) {
-                output.printProgress("Retrying for up to %d s: %s".formatted(RETRY_TIMEOUT.toSeconds(), failure));
+                onProgress.accept("Retrying for up to %d s: %s".formatted(RETRY_TIMEOUT.toSeconds(), failures));
             }
             urlIndex = (urlIndex + 1) % urls.size();
             Thread.sleep(RETRY_DELAY);
         }
     }
 
-    @Override
-    public void close() {
-        client.shutdownNow();
-    }
-
-    private HttpRequest createRequest(String path, @Nullable Object body) {
-        HttpRequest.Builder builder = HttpRequest.newBuilder(urls.get(urlIndex).resolve(path))
-                .timeout(RESPONSE_TIMEOUT)
-                .header("Authorization", "Bearer " + credential.toApiKey());
-        return body == null
-                ? builder.build()
-                : builder.header("Content-Type", "application/json")
-                        .POST(HttpRequest.BodyPublishers.ofString(Json.format(body)))
-                        .build();
-    }
-
-    /** Returns the message of an error that is worth another attempt, and throws any other. */
-    private static String readServerFailure(HttpResponse<InputStream> response, boolean hasUntriedUrl)
-            throws IOException {
-        JsonNode error = readJson(response.body()).path("error");
-        String message = error.path("message").asText("HTTP status " + response.statusCode());
-        // After a rotation, another gateway may have the new reversal key already.
-        if (response.statusCode() >= 500
-                || (hasUntriedUrl && error.path("code").asText().equals("reversal_key_unregistered"))) {
-            return message;
+    private HttpUriRequestBase createRequest(URI url, String path, @Nullable Object body, Duration idleTimeout) {
+        var request = new HttpUriRequestBase(
+                body == null ? "GET" : "POST", URI.create(url.toString().replaceFirst("/+$", "") + path));
+        request.setConfig(RequestConfig.custom()
+                .setResponseTimeout(Timeout.of(idleTimeout))
+                .setAuthenticationEnabled(false)
+                .build());
+        request.setHeader("Authorization", "Bearer " + credential.toApiKey());
+        if (body != null) {
+            request.setEntity(new StringEntity(Json.format(body), ContentType.APPLICATION_JSON));
         }
-        int finalExitCode = response.statusCode() == 400 ? ExitCode.USAGE : ExitCode.REFUSED;
-        throw new CommandException(
-                error.path("retryable").asBoolean() ? ExitCode.UNAVAILABLE : finalExitCode,
-                error.path("code").asText(),
-                message);
+        return request;
     }
 
-    private static SSLContext createTlsContext(NetworkDirectory network, List<Endpoint> gateways) throws IOException {
-        try {
-            KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
-            authorities.load(null, null);
-            for (Endpoint gateway : gateways) {
-                byte[] pem = Objects.requireNonNull(network.getCaCertificates().get(gateway.organization()))
-                        .getBytes(StandardCharsets.UTF_8);
-                for (var certificate :
-                        CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem))) {
-                    authorities.setCertificateEntry("authority-" + authorities.size(), certificate);
-                }
+    /** Returns the body of a success. Throws {@link IOException} for an error that is worth another attempt or URL. */
+    private InputStream openBody(HttpUriRequestBase request, boolean hasUntriedUrl) throws IOException {
+        ClassicHttpResponse response = awaitHead(request);
+        InputStream content = response.getEntity() == null
+                ? InputStream.nullInputStream()
+                : response.getEntity().getContent();
+        // Closing the content itself would first read the rest of it.
+        InputStream body = new FilterInputStream(content) {
+            @Override
+            public void close() {
+                request.cancel();
             }
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(authorities);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context;
-        } catch (GeneralSecurityException exception) {
-            throw new ConfigException("cannot use the acquirer's CA certificate: " + exception.getMessage(), exception);
+        };
+        int status = response.getCode();
+        if (status == 200) {
+            return body;
         }
+        JsonNode error = readJson(body).path("error");
+        if (!error.path("code").isTextual()) {
+            String message =
+                    "HTTP status %d for %s, which is no answer of a gateway".formatted(status, request.getPath());
+            throw status >= 500 || status == 408 || status == 429
+                    ? new IOException(message)
+                    : new InvalidUrlException(message + "; check --url and the proxy");
+        }
+        String code = error.path("code").asText();
+        String message = error.path("message").asText("HTTP status " + status);
+        // After a rotation, another gateway may have the new reversal key already.
+        if (status >= 500 || (hasUntriedUrl && code.equals("reversal_key_unregistered"))) {
+            throw new IOException(message);
+        }
+        int finalExitCode = status == 400 ? ExitCode.USAGE : ExitCode.REFUSED;
+        throw new CommandException(
+                error.path("retryable").asBoolean() ? ExitCode.UNAVAILABLE : finalExitCode, code, message);
+    }
+
+    /** The library has one timeout for the head and the body, and a download needs a longer one than its head. */
+    private ClassicHttpResponse awaitHead(HttpUriRequestBase request) throws IOException {
+        var timer = new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, responseTimeout.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = timer.thenRun(request::cancel);
+        try {
+            return client.executeOpen(null, request, null);
+        } catch (IOException | IllegalStateException exception) {
+            if (timer.isDone()) {
+                throw new IOException("no response within %d s".formatted(responseTimeout.toSeconds()), exception);
+            }
+            throw exception;
+        } finally {
+            timer.cancel(false);
+        }
+    }
+
+    private static @Nullable String findCertificateDefect(IOException exception) {
+        for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateException) {
+                return "the server's certificate is not accepted (%s). It must name the URL's host, and come from the acquirer's CA or, with --url, from the JVM's trust store, which -Djavax.net.ssl.trustStore=FILE in SIGNONCE_JAVA_OPTS selects"
+                        .formatted(cause.getMessage());
+            }
+        }
+        return null;
     }
 }

@@ -44,7 +44,8 @@ abstract class ApiCommand implements Callable<Integer> {
     @Option(
             names = "--url",
             paramLabel = "URL",
-            description = "A gateway's HTTP API; repeatable. Default: each gateway's port plus 2.")
+            description =
+                    "A gateway's HTTP API or its proxy, with any path prefix; repeatable. Default: each gateway's port plus 2.")
     List<URI> urls = new ArrayList<>();
 
     @Option(
@@ -62,7 +63,7 @@ abstract class ApiCommand implements Callable<Integer> {
     }
 
     ApiClient openClient() throws IOException {
-        return new ApiClient(network.readNetwork(), acquirer, urls, readCredential(), output);
+        return ApiClient.open(network.readNetwork(), acquirer, urls, readCredential(), output);
     }
 
     private GatewayCredential readCredential() throws IOException {

@@ -7,14 +7,18 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
+import org.signonce.cli.common.CommandException;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
 import org.signonce.client.Ledger;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.Role;
 import org.signonce.cluster.TokenFiles;
+import org.signonce.cluster.admin.AcquirerQueries;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
@@ -22,7 +26,7 @@ import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.AtomicFiles;
-import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.config.ConfigException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -76,8 +80,10 @@ public final class MerchantCommand {
             return new CredentialScope(getMerchant(network, merchantHex), terminalId);
         }
 
-        NetworkDirectory readNetwork() throws IOException {
-            return network.readNetwork();
+        AcquirerQueries openQueries() throws IOException {
+            return new AcquirerQueries(
+                    network.readNetwork(),
+                    new OrganizationDirectory(getTokenFiles().secretFile().resolveSibling("")));
         }
 
         TokenFiles getTokenFiles() throws IOException {
@@ -139,10 +145,18 @@ public final class MerchantCommand {
                             description = "Write the key to a private file instead of printing it.")
                     @Nullable
                     Path apiKeyFile,
+            @Option(names = "--offline", description = "Do not check that the merchant is registered.")
+                    boolean isOffline,
             @Mixin Output output)
             throws IOException {
         TokenAuthority authority = options.getTokenFiles().readAuthority();
         PublicKey merchant = getMerchant(options.network, options.merchantHex);
+        if (apiKeyFile != null) {
+            OutputFile.API_KEY.requireReplaceable(apiKeyFile);
+        }
+        if (!isOffline && options.merchantHex != null) {
+            requireMerchant(options, merchant, output);
+        }
         Long terminalId = options.terminalId;
         GatewayCredential credential = terminalId == null
                 ? authority.issueMerchantCredential(merchant)
@@ -150,7 +164,6 @@ public final class MerchantCommand {
         if (apiKeyFile == null) {
             output.printResult(Map.of("merchant", merchant, "api_key", credential.toApiKey()), credential.toApiKey());
         } else {
-            OutputFile.API_KEY.requireReplaceable(apiKeyFile);
             AtomicFiles.writePrivate(apiKeyFile, credential.toApiKey() + "\n");
             output.printResult(Map.of("merchant", merchant, "file", apiKeyFile.toString()), "Wrote " + apiKeyFile);
         }
@@ -217,6 +230,29 @@ public final class MerchantCommand {
                                     view.reservedBalance(),
                                     view.refundDebt(),
                                     view.claims().outstandingAmount()));
+        }
+    }
+
+    /** A leaked key must be replaceable while the ledger is down, so only the ledger's own answer refuses one. */
+    private static void requireMerchant(ApiKeyOptions options, PublicKey merchant, Output output) {
+        String warning = "Issuing the key without a check that %s is a merchant: ".formatted(merchant);
+        try (AcquirerQueries queries = options.openQueries()) {
+            switch (queries.classifyAccount(merchant)) {
+                case MERCHANT -> {}
+                case FOREIGN ->
+                    throw new CommandException(
+                            ExitCode.REFUSED,
+                            "unknown_merchant",
+                            "no key was issued: %s is no merchant of this acquirer; check --merchant, run 'merchant create' first, or pass --offline if it has yet to register"
+                                    .formatted(merchant));
+                case UNKNOWN ->
+                    output.printProgress(
+                            warning + "the ledger does not answer, or signing.key is not the current reversal key");
+            }
+        } catch (IOException | ConfigException | IllegalArgumentException exception) {
+            output.printProgress(
+                    warning + "that needs the network file, and admin.pem and signing.key beside token.secret: "
+                            + exception.getMessage());
         }
     }
 

@@ -100,11 +100,6 @@ final class PayoutCommand extends ApiCommand {
     }
 
     private PayoutBody signPayout(NetworkId networkId, SigningKey key, Map<PublicKey, Long> amounts) {
-        if (amounts.size() > PayoutTransfers.MAX_COUNT) {
-            throw new IllegalArgumentException(
-                    "a payout has at most %d recipients, got %d; split the file, and give each part its own --payout-id"
-                            .formatted(PayoutTransfers.MAX_COUNT, amounts.size()));
-        }
         long nonce = PayoutTransfers.computeNonce(networkId, payoutId);
         List<TransferBody> transfers = new ArrayList<>();
         amounts.forEach((recipient, value) -> {

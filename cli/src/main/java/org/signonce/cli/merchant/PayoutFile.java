@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.signonce.protocol.InvisibleCharacters;
+import org.signonce.protocol.api.gateway.PayoutTransfers;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.AtomicFiles;
 
@@ -108,6 +109,16 @@ final class PayoutFile {
             int firstIndex,
             List<String> header,
             Function<String, PublicKey> keyParser) {
+        // This precedes the keys' checks, each of which costs a fifth of a millisecond.
+        long rowCount = rows.stream()
+                .skip(firstIndex)
+                .filter(row -> !row.stream().allMatch(String::isEmpty))
+                .count();
+        if (rowCount > PayoutTransfers.MAX_COUNT) {
+            throw new IllegalArgumentException(
+                    "a payout has at most %d recipients, got %d; split the file, and give each part its own --payout-id"
+                            .formatted(PayoutTransfers.MAX_COUNT, rowCount));
+        }
         Map<PublicKey, Long> amounts = new LinkedHashMap<>();
         for (int index = firstIndex; index < rows.size(); index++) {
             List<String> row = rows.get(index);

@@ -80,20 +80,22 @@ final class ReportCommand extends ApiCommand {
         }
         // Behind a proxy that speaks HTTP/1.0, a body that was cut off ends without an error.
         if (!LAST_ROW.matcher(tail).find()) {
-            throw describeInterruption();
+            throw describeInterruption("the last row is missing");
         }
     }
 
     private static byte[] readChunk(InputStream report) {
         try {
             return report.readNBytes(1 << 16);
-        } catch (IOException _) {
-            throw describeInterruption();
+        } catch (IOException exception) {
+            throw describeInterruption(exception.toString());
         }
     }
 
-    private static CommandException describeInterruption() {
+    private static CommandException describeInterruption(String cause) {
         return new CommandException(
-                ExitCode.UNAVAILABLE, "unavailable", "the download was interrupted; repeat this command");
+                ExitCode.UNAVAILABLE,
+                "unavailable",
+                "the download was interrupted (%s); repeat this command".formatted(cause));
     }
 }

@@ -11,7 +11,6 @@ import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.Output;
 import org.signonce.cli.common.RetryRecord;
 import org.signonce.cluster.Deployment;
-import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.StoredRevocations;
 import org.signonce.cluster.TokenFiles;
 import org.signonce.cluster.admin.AcquirerQueries;
@@ -80,8 +79,8 @@ final class RevokeKeyCommand implements Callable<Integer> {
     /** Adds the revocations that a restored list lacks. Without them, the command would revoke an old key again. */
     private void synchronizeList(TokenFiles files, PublicKey merchant) throws IOException {
         List<List<CredentialScope>> lists = new ArrayList<>();
-        try (AcquirerQueries admin = openQueries(files)) {
-            if (admin.isForeignAccount(merchant)) {
+        try (AcquirerQueries admin = openQueries()) {
+            if (admin.classifyAccount(merchant) == AcquirerQueries.AccountKind.FOREIGN) {
                 throw new CommandException(
                         ExitCode.REFUSED,
                         "unknown_merchant",
@@ -105,11 +104,9 @@ final class RevokeKeyCommand implements Callable<Integer> {
         files.addRevocations(lists.stream().reduce(List.of(), TokenFiles::mergeRevocations), List.of());
     }
 
-    private AcquirerQueries openQueries(TokenFiles files) {
+    private AcquirerQueries openQueries() {
         try {
-            return new AcquirerQueries(
-                    options.readNetwork(),
-                    new OrganizationDirectory(files.secretFile().resolveSibling("")));
+            return options.openQueries();
         } catch (IOException | ConfigException exception) {
             throw new IllegalArgumentException(
                     "nothing was revoked: the checks need the network file, and the acquirer's admin.pem and signing.key beside token.secret; --offline skips them: "

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,17 @@ class PayoutFileTest {
             })
     void readsTheRowsOfTheCleanFile(String text) throws IOException {
         assertThat(readAmounts(text)).containsExactly(Map.entry(FIRST, 1250L), Map.entry(SECOND, 200L));
+    }
+
+    @Test
+    void refusesTooManyRowsBeforeItChecksAKey() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("large.csv"), "recipient,amount\n" + (FIRST + ",1\n,\n").repeat(1001));
+
+        assertThatThrownBy(() -> PayoutFile.readAmounts(file, _ -> {
+                    throw new AssertionError("a key was checked");
+                }))
+                .hasMessageContaining("at most 1000 recipients, got 1001");
     }
 
     @ParameterizedTest

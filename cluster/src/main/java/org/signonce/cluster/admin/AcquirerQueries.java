@@ -29,6 +29,14 @@ public final class AcquirerQueries implements AutoCloseable {
     private final String organization;
     private final ProductionEnvironment environment;
 
+    public enum AccountKind {
+        MERCHANT,
+        /** It is no merchant of this acquirer. */
+        FOREIGN,
+        /** The ledger does not answer, or the acquirer's key is not its current one. */
+        UNKNOWN
+    }
+
     public AcquirerQueries(NetworkDirectory directory, OrganizationDirectory keys) {
         this.directory = directory;
         key = keys.readSigningKey();
@@ -53,22 +61,23 @@ public final class AcquirerQueries implements AutoCloseable {
                 .reduce(TokenFiles::mergeRevocations);
     }
 
-    /** Returns true only if the ledger shows that {@code account} is no merchant of this acquirer. */
-    public boolean isForeignAccount(PublicKey account) {
+    /** Returns what the ledger shows about {@code account} and this acquirer. */
+    public AccountKind classifyAccount(PublicKey account) {
         LedgerClient ledger = new LedgerClient(environment, directory, LEDGER_TIMEOUT).setReaderKey(() -> key);
         CallResult<AcquirerStatus> acquirer =
                 environment.await(callback -> ledger.getAcquirer(key.getPublicKey(), callback));
         if (!(acquirer instanceof CallResult.Success<AcquirerStatus>(AcquirerStatus status))
                 || status.isRevoked()
                 || !status.reversalKey().equals(key.getPublicKey())) {
-            return false;
+            return AccountKind.UNKNOWN;
         }
         CallResult<AccountDetails> result = environment.await(callback -> ledger.getAccountDetails(account, callback));
         return switch (result) {
             case CallResult.Success<AccountDetails>(AccountDetails details) ->
-                !key.getPublicKey().equals(details.status().reversalKey());
+                key.getPublicKey().equals(details.status().reversalKey()) ? AccountKind.MERCHANT : AccountKind.FOREIGN;
             // A private ledger shows the current reversal key only the accounts of its merchants.
-            case CallResult.Failure<AccountDetails> failure -> failure.code() == ErrorCode.FORBIDDEN;
+            case CallResult.Failure<AccountDetails> failure ->
+                failure.code() == ErrorCode.FORBIDDEN ? AccountKind.FOREIGN : AccountKind.UNKNOWN;
         };
     }
 

@@ -75,5 +75,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         root.setLevel(Level.toLevel(System.getenv(LEVEL_VARIABLE), defaultLevel));
         // Ratis logs a stack trace every few retries to a peer that is down; the controller reports that in one line.
         loggerContext.getLogger("org.apache.ratis").setLevel(root.isDebugEnabled() ? Level.INFO : Level.ERROR);
+        // The HTTP client's debug lines hold the API key.
+        loggerContext.getLogger("org.apache.hc").setLevel(Level.WARN);
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -118,15 +119,19 @@ final class RocksKeys implements SortedKeys {
         try {
             // In the temporary directory, each killed process would leave its own copy of the library.
             NativeLibraryLoader.getInstance().loadLibrary(dataDirectory);
-        } catch (IOException | UnsatisfiedLinkError _) {
+        } catch (IOException | RuntimeException | UnsatisfiedLinkError _) {
             // The data directory is full or mounted noexec, and the next call uses the temporary directory.
         }
         try {
             RocksDB.loadLibrary();
-        } catch (UnsatisfiedLinkError error) {
+        } catch (RuntimeException | UnsatisfiedLinkError error) {
+            // RocksDB wraps the IOException of a full or read-only directory.
             throw new StorageException(
-                    "cannot load RocksDB from %s or %s; if both are mounted noexec, add -Djava.io.tmpdir=DIRECTORY to SIGNONCE_JAVA_OPTS"
-                            .formatted(dataDirectory, System.getProperty("java.io.tmpdir")),
+                    "cannot load RocksDB from %s or %s (%s). It needs a directory that is writable, has 20 MB free and is not mounted noexec: add -Djava.io.tmpdir=DIRECTORY to SIGNONCE_JAVA_OPTS"
+                            .formatted(
+                                    dataDirectory,
+                                    System.getProperty("java.io.tmpdir"),
+                                    Objects.requireNonNullElse(error.getCause(), error)),
                     error);
         }
     }

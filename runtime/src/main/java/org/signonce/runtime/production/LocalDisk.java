@@ -62,6 +62,11 @@ public final class LocalDisk implements Disk, Closeable {
             try {
                 // This lock also excludes other machines on a network file system, and the first release.
                 isLocked = disk.openChannel(LOCK_FILE_NAME).tryLock() != null;
+            } catch (IOException exception) {
+                throw new IOException(
+                        "cannot lock %s: %s; the data directory must be writable, and on a file system with locks"
+                                .formatted(directory.resolve(LOCK_FILE_NAME), exception),
+                        exception);
             } finally {
                 if (!isLocked) {
                     disk.close();
