@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cluster.NodeProbe;
@@ -157,6 +158,28 @@ class NodeFilesTest {
 
         assertThat(stderr).contains("[warning]");
         assertThat(resultFile).content().startsWith("{").hasLineCount(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "JAVA_TOOL_OPTIONS=-XX:+UseG1GC, version, signonce, 0",
+        "JDK_JAVA_OPTIONS=-XX:+UseParallelGC, version, signonce, 0",
+        "SIGNONCE_JAVA_OPTS=-XX:+UseParallelGC, version, signonce, 0",
+        "SIGNONCE_JAVA_OPTS=-XX:MaxRAM=700m, start, this gateway needs, 2",
+        "JAVA_TOOL_OPTIONS=-XX:+NoSuchFlag, start, NoSuchFlag, 2"
+    })
+    void launcherAppliesTheUsersJvmOptionsOrNamesTheObstacle(
+            String variable, String command, String expectedText, int expectedExitCode) throws Exception {
+        String output = Processes.runProcess(
+                Path.of(".."),
+                "bash",
+                "-c",
+                "env SIGNONCE_SKIP_BUILD=1 SIGNONCE_CONFIG=$0 $1 ./signonce $2 2>&1 | cat; echo \"exit code $PIPESTATUS\"",
+                Files.writeString(directory.resolve("gateway.json"), "{\"role\":\n\"gateway\"}"),
+                variable,
+                command);
+
+        assertThat(output).contains(expectedText, "exit code " + expectedExitCode);
     }
 
     @Test

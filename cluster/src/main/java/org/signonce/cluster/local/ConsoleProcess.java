@@ -34,7 +34,10 @@ public final class ConsoleProcess {
             Files.deleteIfExists(urlFile);
             process.start(
                     JvmOptions.REQUIRED,
-                    new LaunchOptions(ConsoleMain.class.getName(), JVM_OPTIONS, List.of(urlFile.toString())));
+                    new LaunchOptions(
+                            ConsoleMain.class.getName(),
+                            JvmOptions.removeOverridden(JVM_OPTIONS),
+                            List.of(urlFile.toString())));
         }
         long startNanos = System.nanoTime();
         while (!Files.exists(urlFile)) {

@@ -10,7 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,7 +40,7 @@ public final class JvmOptions {
 
     private static final long INITIAL_GATEWAY_HEAP_MIB = 1_536;
 
-    private static final long MIB = 1 << 20;
+    static final int GC_THREAD_COUNT = 4;
 
     private JvmOptions() {}
 
@@ -73,41 +75,67 @@ public final class JvmOptions {
                 .map(entry -> Path.of(entry).toAbsolutePath().toString());
     }
 
+    /** Returns the memory of this machine, or the limit of this process's container or control group. */
+    static long readMemoryMib() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+                / UserJvmOptions.MIB;
+    }
+
+    static boolean isLinux() {
+        return System.getProperty("os.name").equals("Linux");
+    }
+
     /** Returns the options of {@code signonce start}, as far as the machine can afford them for {@code nodeCount} nodes. */
-    static List<String> createNodeOptions(Topology topology, Role role, int nodeCount) {
+    static List<String> createNodeOptions(
+            Topology topology, Role role, int nodeCount, Map<String, String> environment) {
+        var user = new UserJvmOptions(environment, USER_OPTIONS_VARIABLE);
         List<String> options = new ArrayList<>(REQUIRED);
         // The heap limit is a ceiling, not a reservation: only a few nodes of a cluster ever approach it.
-        long memoryMib =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / MIB;
-        long heapMib = topology.heapMib().getOrDefault(role, (int) Math.max(256, 2 * memoryMib / nodeCount));
+        long memoryMib = user.getMemoryMib(readMemoryMib());
+        long defaultHeapMib = topology.heapMib().getOrDefault(role, (int) Math.max(256, 2 * memoryMib / nodeCount));
+        long heapMib = user.findMaxHeapMib(memoryMib)
+                .orElse(Math.max(
+                        defaultHeapMib, user.findInitialHeapMib(memoryMib).orElse(0)));
         options.add("-Xmx" + heapMib + "m");
         options.addAll(readOptions("server.options"));
+        long initialHeapRoomMib = Math.min(heapMib, memoryMib / 2 / nodeCount);
         if (isSmallMachine()) {
             // Dozens of optimizing compilers would take the few cores away from the payments.
-            options.addAll(List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmn24m", "-XX:TieredStopAtLevel=1", NO_WARM_UP));
+            options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", NO_WARM_UP));
+            if (!user.selectsCollector()) {
+                options.addAll(List.of("-Xms32m", "-Xmn24m"));
+            }
         } else {
-            options.addAll(List.of("-XX:MaxGCPauseMillis=20", "-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3"));
-            if (Math.min(heapMib, memoryMib / 2 / nodeCount) >= INITIAL_HEAP_MIB
-                    && System.getProperty("os.name").equals("Linux")) {
+            options.addAll(List.of(
+                    "-XX:MaxGCPauseMillis=20", "-XX:ParallelGCThreads=" + GC_THREAD_COUNT, "-XX:CICompilerCount=3"));
+            if (initialHeapRoomMib >= INITIAL_HEAP_MIB && isLinux() && !user.selectsCollector()) {
                 options.addAll(readOptions("heap.options"));
                 if (role == Role.GATEWAY && heapMib >= INITIAL_GATEWAY_HEAP_MIB) {
                     options.addAll(readOptions("gateway-heap.options"));
                 }
             }
         }
-        String userOptions = Objects.requireNonNullElse(System.getenv(USER_OPTIONS_VARIABLE), "");
-        Arrays.stream(userOptions.split("\\s+"))
-                .filter(option -> !option.isEmpty())
-                .forEach(options::add);
-        return options;
+        return Stream.concat(user.removeOverridden(options).stream(), user.listCommandLineOptions().stream())
+                .toList();
+    }
+
+    /** Returns {@code defaults} without those that compete with the options that a child JVM reads from its environment. */
+    static List<String> removeOverridden(List<String> defaults) {
+        Map<String, String> environment = new HashMap<>(System.getenv());
+        environment.remove(USER_OPTIONS_VARIABLE);
+        return new UserJvmOptions(environment, USER_OPTIONS_VARIABLE).removeOverridden(defaults);
+    }
+
+    static List<String> parseOptionFile(String text) {
+        return text.lines()
+                .map(String::strip)
+                .filter(line -> line.startsWith("-"))
+                .toList();
     }
 
     private static List<String> readOptions(String resourceName) {
         try (InputStream input = Objects.requireNonNull(JvmOptions.class.getResourceAsStream(resourceName))) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith("-"))
-                    .toList();
+            return parseOptionFile(new String(input.readAllBytes(), StandardCharsets.UTF_8));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -317,7 +317,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private List<String> createJvmOptions(NodeSpec node) {
         List<String> options = new ArrayList<>(JvmOptions.createNodeOptions(
-                deployment.topology(), node.role(), deployment.nodes().size()));
+                deployment.topology(), node.role(), deployment.nodes().size(), System.getenv()));
         if (JvmOptions.isSmallMachine()) {
             options.add(archive.createJvmOption(getClassListFile(node)));
         }

@@ -27,8 +27,9 @@ public final class InboundConnections {
     /** The descriptors left for files and outgoing connections: this many, or half of the limit if that is less. */
     private static final int RESERVED_DESCRIPTORS = 2048;
 
-    /** Bounds the memory of TLS sessions where the descriptor limit does not. */
-    private static final int MAX_CONNECTIONS = 65_536;
+    /** Bounds the memory of TLS sessions where the descriptor limit does not. The launcher lowers it to fit a memory limit. */
+    private static final long MAX_CONNECTIONS =
+            Math.min(65_536, Long.getLong("signonce.maxConnections", Long.MAX_VALUE));
 
     /** An evicted connection keeps its descriptor until its thread closes it. */
     private static final int MAX_CLOSING_CONNECTIONS = 32;
