@@ -2,6 +2,7 @@ import { platform } from "#platform";
 import { bytes, count, decode, encode, struct } from "./codec.js";
 import { computeHash, generateHex, hashCodec, signatureCodec, verifySignature } from "./crypto.js";
 import type { Network } from "./network.js";
+import { RepeatingPoster } from "./repeating-poster.js";
 import {
   CallError,
   decodeResponse,
@@ -58,6 +59,7 @@ function parseError(status: number, body: Uint8Array): CallError | undefined {
  */
 export class HttpsTransport implements Transport {
   readonly #urls: readonly string[];
+  readonly #posters: readonly RepeatingPoster[];
   readonly #urlIndexByRequest = new Map<AbortController, number>();
   /** A gateway that cannot reach a node may be cut off itself, so that node's calls move to the next one. */
   readonly #urlIndexByNode = new Map<string, number>();
@@ -71,6 +73,7 @@ export class HttpsTransport implements Transport {
   ) {
     if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls must not be empty");
     this.#urls = gatewayUrls.map(parseGatewayUrl);
+    this.#posters = this.#urls.map(() => new RepeatingPoster());
     this.#urlIndex = Math.floor(Math.random() * gatewayUrls.length);
   }
 
@@ -107,7 +110,9 @@ export class HttpsTransport implements Transport {
     this.#urlIndexByRequest.set(controller, urlIndex);
     try {
       const url = `${baseUrl}/v1/wallet/calls/${method.id}?${query}`;
-      const { status, body } = await platform.postBytes(url, requestBody, controller.signal);
+      const poster = this.#posters[urlIndex] as RepeatingPoster;
+      const isRepeatable = method.isRepeatable?.(request) ?? false;
+      const { status, body } = await poster.post(url, requestBody, controller.signal, isRepeatable);
       if (status === 200) return decode(method.response, body);
       throw parseError(status, body) ?? new Error(`HTTP status ${status}`);
     } catch (error) {

@@ -1,13 +1,16 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer as createHttpServer } from "node:http";
 import { type AddressInfo, createServer as createTcpServer, type Socket } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createServer } from "node:tls";
 import { count } from "../src/codec.js";
+import { HttpsTransport } from "../src/https-transport.js";
 import { createHostLookup, type HostLookup } from "../src/node/host-lookup.js";
 import { TlsTransport } from "../src/node/tls-transport.js";
+import { NETWORK } from "./fixtures.js";
 
 /** A self-signed identity for the mock servers on loopback. It is valid for 100 years. */
 const CERTIFICATE = `-----BEGIN CERTIFICATE-----
@@ -88,6 +91,28 @@ for (const sendsReset of [false, true]) {
       assert.equal(state.requestCount, 1 + round);
       assert.equal(sockets.length, 1 + round);
     }
+  });
+}
+
+for (const sendsReset of [false, true]) {
+  test(`a repeatable HTTP call survives a ${sendsReset ? "reset" : "forgotten"} pooled connection`, async (context) => {
+    const usedSockets = new Set<Socket>();
+    const server = createHttpServer((request, response) => {
+      if (!usedSockets.has(request.socket)) request.pipe(response);
+      else if (sendsReset) request.socket.resetAndDestroy();
+      usedSockets.add(request.socket);
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => server.close().closeAllConnections());
+    const transport = new HttpsTransport(NETWORK, [`http://127.0.0.1:${(server.address() as AddressInfo).port}`]);
+    const gateway = { organization: "test", host: "127.0.0.1", port: 1, caCertificate: "" };
+
+    for (let value = 0; value < 3; value++) {
+      assert.equal(await transport.call(gateway, REPEATABLE_ECHO, value, TIMEOUT_MILLIS), value);
+      await sleep(10);
+    }
+    await assert.rejects(transport.call(gateway, ECHO, 0, 1), { retryable: true });
+    assert.equal(usedSockets.size, 3);
   });
 }
 

@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.dispatch.PaymentDispatcher;
+import org.signonce.protocol.api.gateway.AdvisedPayments;
+import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.runtime.rpc.Endpoint;
@@ -61,6 +63,20 @@ class GatewayRouterTest {
         fixture.getMachine(silent).resume();
         fixture.runMillis(1_000);
         assertThat(fixture.simulation.<Integer>await(fixture.router::probeAll)).isEqualTo(3);
+    }
+
+    @Test
+    void onlyTapsMayBeRepeatedAfterALostConnection() {
+        var fixture = new DispatchFixture(1, 1);
+        var tap = PaymentRequest.ofTerminal(fixture.credential, fixture.payment, 280, 300);
+        var transfer = PaymentRequest.ofWallet(fixture.payment, 300);
+
+        assertThat(GatewayMethods.SUBMIT_PAYMENTS.isRepeatable())
+                .accepts(List.of(tap))
+                .rejects(List.of(tap, transfer));
+        assertThat(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE.isRepeatable())
+                .accepts(new AdvisedPayments(List.of(tap), 100))
+                .rejects(new AdvisedPayments(List.of(transfer), 100));
     }
 
     @Test
