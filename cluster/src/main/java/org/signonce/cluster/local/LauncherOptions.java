@@ -107,9 +107,11 @@ final class LauncherOptions {
     /** Returns the limit of a node's heap. The user's limit stands even if it is too high, since a heap may never reach it. */
     private long fitHeap(String role, long nativeMib) {
         long roomMib = (memoryMib - nativeMib) * 100 / HEAP_FOOTPRINT_PERCENT;
+        // A gateway keeps a quarter of the room for the connections of its terminals.
+        long shareMib = role.equals("gateway") ? Math.max(MIN_HEAP_MIB, roomMib * 3 / 4) : roomMib;
         long initialMib = user.findInitialHeapMib(memoryMib).orElse(0);
         long maxMib = user.findMaxHeapMib(memoryMib)
-                .orElse(Math.max(initialMib, Math.min(memoryMib * HEAP_PERCENT / 100, roomMib)));
+                .orElse(Math.max(initialMib, Math.min(memoryMib * HEAP_PERCENT / 100, shareMib)));
         long requiredHeapMib = Math.max(initialMib, user.setsMaxHeap() ? Math.min(maxMib, MIN_HEAP_MIB) : MIN_HEAP_MIB);
         if (requiredHeapMib > roomMib) {
             throw new IllegalArgumentException(
