@@ -3,6 +3,7 @@ package org.signonce.gateway;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -13,16 +14,13 @@ import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.client.receiver.ReceiverOptions;
 import org.signonce.gateway.config.GatewayConfig;
-import org.signonce.gateway.group.EarlyReversals;
-import org.signonce.gateway.group.GroupMembership;
-import org.signonce.gateway.group.GroupStateSynchronizer;
 import org.signonce.gateway.group.MerchantRegistry;
-import org.signonce.gateway.group.PaymentIdChecker;
-import org.signonce.gateway.group.PaymentIdFetcher;
-import org.signonce.gateway.group.RecentSpends;
-import org.signonce.gateway.group.SpendInspector;
 import org.signonce.gateway.migration.CompletionOutboxDrainer;
 import org.signonce.gateway.migration.CompletionOutboxPeer;
+import org.signonce.gateway.migration.DiscardLog;
+import org.signonce.gateway.migration.EarlyReversals;
+import org.signonce.gateway.migration.FingerprintLogImporter;
+import org.signonce.gateway.migration.MixedGroupTransport;
 import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxKind;
@@ -30,12 +28,23 @@ import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.RetryResolver;
+import org.signonce.gateway.replication.AcquirerGroups;
+import org.signonce.gateway.replication.ClaimElection;
+import org.signonce.gateway.replication.GatewayRecovery;
+import org.signonce.gateway.replication.GroupMembership;
+import org.signonce.gateway.replication.GroupStateSynchronizer;
+import org.signonce.gateway.replication.PaymentIdHomes;
+import org.signonce.gateway.replication.ReversalAnnouncer;
+import org.signonce.gateway.reversal.RecentReversals;
 import org.signonce.gateway.reversal.ReleaseService;
 import org.signonce.gateway.reversal.ReservedShare;
 import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
 import org.signonce.gateway.settlement.SettlementService;
+import org.signonce.gateway.store.Fingerprints;
+import org.signonce.gateway.store.PaymentIdLimits;
+import org.signonce.gateway.store.PaymentIdStore;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.gateway.TokenAuthority;
@@ -66,15 +75,14 @@ public final class GatewayNode implements Node {
 
     private record Components(
             Receiver receiver,
-            EarlyReversals earlyReversals,
+            GatewayRecovery recovery,
             MerchantRegistry merchants,
-            GroupStateSynchronizer groupState,
             AdmissionControl admission,
             Outbox certificateOutbox,
             CompletionOutboxDrainer formerCompletions,
             CertificateStore certificates,
-            RecentSpends recentSpends,
-            PaymentIdFetcher paymentIds,
+            PaymentIdStore paymentIds,
+            PaymentIdHomes homes,
             PaymentService payments,
             ReversalService reversals,
             SettlementService settlements) {}
@@ -114,8 +122,8 @@ public final class GatewayNode implements Node {
     @Override
     public void start() {
         NetworkId networkId = directory.parameters().networkId();
-        List<Endpoint> members = directory.gatewayGroups().get(groupIndex).members();
-        GroupMembership membership = new GroupMembership(members, members.indexOf(self));
+        AcquirerGroups groups = AcquirerGroups.of(directory, self);
+        GroupMembership membership = groups.getMembership();
         List<Endpoint> peers = membership.listPeers();
         Receiver receiver = new Receiver(
                 environment,
@@ -131,35 +139,34 @@ public final class GatewayNode implements Node {
         LedgerClient ledger = createLedgerClient(environment, Duration.ZERO);
         Authorizer authorizer = new Authorizer(tokens);
         AdmissionControl admission = new AdmissionControl(environment, config);
-        RecentSpends recentSpends =
-                new RecentSpends(environment, networkId, membership, secrets.deriveFingerprintSeed(networkId));
+        RecentReversals recentReversals = new RecentReversals();
         SequencedMap<Endpoint, Integer> sitesByPeer = membership.numberPeerSites(config.memberSites());
-        Outbox certificateOutbox =
-                new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, sitesByPeer, recentSpends);
+        Outbox certificateOutbox = new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, sitesByPeer);
         CertificateStore certificates =
-                new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound(), recentSpends);
+                new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound());
+
+        PaymentIdStore paymentIds = new PaymentIdStore(
+                environment,
+                networkId,
+                PaymentIdLimits.forHeap(Runtime.getRuntime().maxMemory()));
+        FingerprintLogImporter.importLog(environment.getStorage(), networkId, paymentIds);
+        var transport = new MixedGroupTransport(environment.getNetwork(), membership, certificateOutbox, certificates);
+        var fingerprints = new Fingerprints(secrets.deriveFingerprintSeed(networkId));
+        PaymentIdHomes homes = new PaymentIdHomes(environment, networkId, groups, fingerprints, paymentIds, transport);
 
         MerchantRegistry merchants = new MerchantRegistry(
                 environment, directory, ledger, () -> secrets.reversalKey().getPublicKey());
-        GroupStateSynchronizer groupState = new GroupStateSynchronizer(
-                environment, directory, membership, receiver.getRegistry(), merchants, recentSpends::isComplete);
+        GroupStateSynchronizer groupState =
+                new GroupStateSynchronizer(environment, directory, membership, receiver.getRegistry(), merchants);
         EarlyReversals earlyReversals = new EarlyReversals(environment, ledger);
-        SpendInspector inspector =
-                new SpendInspector(environment, directory, membership, recentSpends, certificates::hasBacklog);
-        List<NetworkDirectory.GatewayGroup> acquirerGroups = directory.gatewayGroups().stream()
-                .filter(group -> group.members().getFirst().organization().equals(self.organization()))
-                .toList();
-        PaymentIdFetcher paymentIds =
-                new PaymentIdFetcher(environment, ledger, recentSpends, merchants, acquirerGroups.size());
-        List<List<Endpoint>> otherGroups = acquirerGroups.stream()
-                .map(NetworkDirectory.GatewayGroup::members)
-                .filter(gateways -> !gateways.equals(members))
-                .toList();
-        PaymentIdChecker paymentIdChecker = new PaymentIdChecker(
-                environment,
-                recentSpends,
-                otherGroups.stream().flatMap(List::stream).toList(),
-                Duration.ofMillis(config.deadlineMillis() / 3));
+        GatewayRecovery recovery = new GatewayRecovery(state -> switch (state) {
+            case COPYING_PAYMENT_IDS -> homes.isRecovered();
+            case COPYING_GROUP_STATE -> groupState.mayAcceptAnyPayment();
+            case READING_EARLY_REVERSALS -> earlyReversals.isLoaded();
+            case AWAITING_LAYOUT -> homes.hasLayout();
+            case JOINING_GROUP -> homes.canReplacePeer();
+            case RECOVERED -> false;
+        });
         PaymentService payments = new PaymentService(
                 environment,
                 config,
@@ -167,13 +174,13 @@ public final class GatewayNode implements Node {
                 admission,
                 receiver,
                 certificates,
-                recentSpends,
+                recentReversals,
                 earlyReversals,
                 merchants,
                 groupState,
-                paymentIds,
-                paymentIdChecker,
-                new RetryResolver(environment, ledger, inspector));
+                homes.getDecider(),
+                recovery,
+                new RetryResolver(environment, ledger, homes.getDecider()));
         ReservedShare returnShare = new ReservedShare(environment, admission);
         ReleaseService releases = new ReleaseService(environment, receiver, ledger, admission, returnShare);
         ReversalService reversalService = new ReversalService(
@@ -186,46 +193,53 @@ public final class GatewayNode implements Node {
                         receiver,
                         admission,
                         returnShare,
-                        recentSpends,
+                        recentReversals,
                         merchants,
                         releases));
         var formerCompletions = new CompletionOutboxDrainer(environment, networkId, reversalService);
         SettlementService settlements = new SettlementService(
-                environment, networkId, authorizer, secrets.reversalKeySource(), ledger, reversalService, inspector);
+                environment,
+                networkId,
+                authorizer,
+                secrets.reversalKeySource(),
+                ledger,
+                reversalService,
+                homes.getDecider());
         components = new Components(
                 receiver,
-                earlyReversals,
+                recovery,
                 merchants,
-                groupState,
                 admission,
                 certificateOutbox,
                 formerCompletions,
                 certificates,
-                recentSpends,
                 paymentIds,
+                homes,
                 payments,
                 reversalService,
                 settlements);
 
         groupState.start();
-        recentSpends.start();
-        inspector.start();
+        homes.start();
+        transport.start(homes);
+        ReversalAnnouncer.start(environment, peers, recentReversals);
         merchants.start();
-        paymentIds.start();
-        paymentIdChecker.start();
         earlyReversals.start(networkId, peers);
-        certificateOutbox.start(new CertificateSubmitter(
-                environment, directory, self, receiver, ledger, certificateOutbox, recentSpends));
+        ClaimElection claimElection = new ClaimElection(environment, membership);
+        claimElection.start();
+        certificateOutbox.start(
+                new CertificateSubmitter(
+                        environment, directory, self, receiver, ledger, certificateOutbox, claimElection),
+                DiscardLog.readIds(environment.getStorage(), networkId));
         new LedgerRelay(environment, directory).registerMethods();
         reversalService.start();
         formerCompletions.start();
         CompletionOutboxPeer.registerMethods(environment.getNetwork(), networkId, reversalService);
         scrubber = new StorageScrubber(environment, (name, position) -> {
             certificateOutbox.repairLog(name, position);
-            recentSpends.repairLog(name, position);
+            paymentIds.repairLog(name, position);
         });
         scrubber.start();
-        Outbox.refuseRetiredMethods(environment.getNetwork());
         receiver.start();
         directory.committees().stream().filter(this::isPreferredFor).forEach(receiver::connectToCommittee);
         new GatewayRpcServer(
@@ -269,17 +283,10 @@ public final class GatewayNode implements Node {
         if (components == null) {
             return "the gateway has not started";
         }
-        if (!components.groupState.isSynchronized()) {
-            return "waiting for the convictions that the group has stored: start the other gateways, or the ledger and the watchtowers";
-        }
-        if (!components.recentSpends.isLoaded()) {
-            return "copying the payment IDs and outboxes of the other gateways; if one disk is new, all of them must run";
-        }
-        if (components.paymentIds.isWaitingForLedger()) {
-            return "waiting for the payment IDs that a stopped gateway may have accepted: start that gateway, or the ledger";
-        }
-        if (!components.earlyReversals.isLoaded()) {
-            return "waiting for the reversals that guarantors have not marked: start or upgrade the ledger";
+        String reason = components.homes.findProblem();
+        reason = reason == null ? components.recovery.findUnreadyReason() : reason;
+        if (reason != null) {
+            return reason;
         }
         if (!components.payments.isAdmitting()) {
             return "the gateway is stopping, reaches no peer, or has a full outbox";
@@ -297,6 +304,9 @@ public final class GatewayNode implements Node {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("group_index", groupIndex);
         if (components != null) {
+            status.put(
+                    "recovery_state", components.recovery.updateState().name().toLowerCase(Locale.ROOT));
+            status.put("payment_id_layout", components.homes.getLayout());
             status.put("registered_merchants", components.merchants.countRegisteredMerchants());
             status.put("min_quorum_overlap", config.minQuorumOverlap());
             status.put("payments_in_flight", components.admission.getInFlightCount());
@@ -327,12 +337,14 @@ public final class GatewayNode implements Node {
         awaitDrained(environment.getMonotonicMillis() + MAX_DRAIN_MILLIS, onStopped);
     }
 
-    /** Waits for the admitted payments and their receipts. What remains at the deadline is left to the peers. */
+    /** Waits for the admitted payments, their receipts and a hand-over in progress. What remains at the deadline is left to the peers. */
     private void awaitDrained(long deadlineMillis, Runnable onStopped) {
         Components running = getComponents();
-        boolean isDrained = running.admission.getInFlightCount() == 0 && !running.certificateOutbox.hasOwnEntries();
+        boolean isDrained = running.admission.getInFlightCount() == 0
+                && !running.certificateOutbox.hasOwnEntries()
+                && !running.homes.isHandOverPending();
         if (isDrained || environment.getMonotonicMillis() >= deadlineMillis) {
-            running.certificateOutbox.flushReleases(() -> running.recentSpends.flushPaymentIds(onStopped));
+            running.certificateOutbox.flushReleases(() -> running.paymentIds.flush(onStopped));
         } else {
             environment.schedule(DRAIN_POLL_INTERVAL, () -> awaitDrained(deadlineMillis, onStopped));
         }

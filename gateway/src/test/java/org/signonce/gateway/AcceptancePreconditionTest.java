@@ -33,17 +33,29 @@ class AcceptancePreconditionTest {
 
     @Test
     void certificateThatNoPeerStoredIsPending() {
-        peers.forEach(SimulatedMachine::pause);
+        runAfterPaymentIdDecision(() -> peers.forEach(SimulatedMachine::pause));
 
         assertThat(submitWithLongTimeout(payer.signPayment())).isEqualTo(PaymentOutcome.PENDING);
+    }
+
+    @Test
+    void certificateWithoutADecidedPaymentIdIsPendingAndNotSettled() {
+        Payment payment = payer.signPayment();
+        fixture.dropMethods("gateway.agree_on_payment_ids");
+
+        assertThat(submitWithLongTimeout(payment)).isEqualTo(PaymentOutcome.PENDING);
+        fixture.runBatches(3);
+        assertThat(fixture.getSpendStatus(payment).certificate()).isNull();
     }
 
     @Test
     void certificateThatBecomesDurableInsideTheMarginIsPending() {
         long marginStartMillis = payer.lock.lock().fallbackTimeMillis() - ACCEPT_MARGIN_MILLIS;
         fixture.simulation.runFor(Duration.ofMillis(marginStartMillis - 2_500 - fixture.simulation.getWallMillis()));
-        fixture.gatewayMachines.forEach(machine -> machine.setDiskLatency(DelayRange.ofMillis(3_000, 3_000)));
-        peers.getFirst().setDiskLatency(SimulatedMachine.DEFAULT_DISK_LATENCY);
+        runAfterPaymentIdDecision(() -> {
+            fixture.gatewayMachines.forEach(machine -> machine.setDiskLatency(DelayRange.ofMillis(3_000, 3_000)));
+            peers.getFirst().setDiskLatency(SimulatedMachine.DEFAULT_DISK_LATENCY);
+        });
 
         assertThat(submitWithLongTimeout(payer.signPayment())).isEqualTo(PaymentOutcome.PENDING);
     }
@@ -74,5 +86,11 @@ class AcceptancePreconditionTest {
 
     private PaymentOutcome submitWithLongTimeout(Payment payment) {
         return fixture.submitPayment(0, fixture.createRequest(payment).withTimeoutMillis(10_000));
+    }
+
+    /** Runs {@code fault} between the decision on the next payment's ID and its quorum. */
+    private void runAfterPaymentIdDecision(Runnable fault) {
+        fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(60));
+        fixture.simulation.schedule(Duration.ofMillis(40), fault);
     }
 }

@@ -3,7 +3,6 @@ package org.signonce.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
 import static org.signonce.gateway.GatewayFixture.TIMEOUT_MILLIS;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,22 +123,6 @@ class AcceptedRetryTest {
     }
 
     @Test
-    void retryIsAcceptedByAGroupThatHasAssignedItsPaymentIdToAReversedSpend() {
-        assertThat(submitAt(OTHER_GROUP, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
-        fixture.reversePayment(OTHER_GROUP, new ReversalRequest(fixture.terminal, payment));
-        Payment second = payer.signAgain(payment);
-        var loss = fixture.dropMethods("gateway.check_payment_ids");
-        assertThat(submitAt(0, second)).isEqualTo(PaymentOutcome.ACCEPTED);
-        loss.cancel();
-        fixture.runBatches(2);
-
-        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.ACCEPTED);
-        assertThat(submitAt(OTHER_GROUP, payer.signAgain(payment)).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
-        fixture.gatewayMachines.subList(0, 3).forEach(machine -> machine.kill());
-        assertThat(submitAt(OTHER_GROUP, second)).isEqualTo(PaymentOutcome.PENDING);
-    }
-
-    @Test
     void atMostOneOfConcurrentSpendsAtTwoGroupsIsAccepted() {
         int acceptedCount = 0;
         for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 250) {
@@ -165,18 +148,41 @@ class AcceptedRetryTest {
     }
 
     @Test
-    void groupAcceptsWhileAnotherIsPausedAndComparesPaymentIdsAfterwards() {
-        assertThat(submitAt(0, payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+    void groupAcceptsItsOwnPaymentIdsWhileAnotherIsPaused() {
+        Payment first = payer.signPaymentWithHome(0);
+        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.gatewayMachines.subList(0, 3).forEach(machine -> machine.pause());
 
-        assertThat(submitAt(OTHER_GROUP, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
         long startMillis = fixture.getNowMillis();
-        assertThat(submitAt(OTHER_GROUP, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(submitAt(OTHER_GROUP, payer.signPaymentWithHome(1))).isEqualTo(PaymentOutcome.ACCEPTED);
         assertThat(fixture.getNowMillis() - startMillis).isLessThan(TIMEOUT_MILLIS / 3);
+        fixture.runBatches(2);
+        assertThat(submitAt(OTHER_GROUP, payer.signAgain(first))).isEqualTo(PaymentOutcome.PENDING);
 
         fixture.gatewayMachines.subList(1, 3).forEach(machine -> machine.resume());
         fixture.runBatches(2);
-        assertThat(submitAt(OTHER_GROUP, payer.signAgain(payment)).status()).isEqualTo(PaymentOutcome.Status.PENDING);
+        assertThat(submitAt(OTHER_GROUP, payer.signAgain(first)).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+    }
+
+    /** The first gateway is paused at every moment of its payment, for longer than any other waits for it. */
+    @Test
+    void pauseOfAGatewayLetsNoOtherGroupAcceptASecondSpend() {
+        GatewayFixture.Payer lasting = fixture.createPayer();
+        for (int delayMicros = 0; delayMicros < 10_000; delayMicros += 250) {
+            Payment first = lasting.signPayment();
+            List<PaymentOutcome> outcomes = new ArrayList<>();
+            fixture.client.submitPayments(
+                    fixture.getGateway(0),
+                    List.of(fixture.createRequest(first)),
+                    (_, outcome) -> outcomes.add(outcome));
+            fixture.simulation.runFor(Duration.ofNanos(1_000L * delayMicros));
+            fixture.gatewayMachines.getFirst().pause();
+            fixture.simulation.schedule(Duration.ofMillis(150), fixture.gatewayMachines.getFirst()::resume);
+            outcomes.add(submitAt(OTHER_GROUP, lasting.signAgain(first)));
+            fixture.runBatches(1);
+
+            assertThat(outcomes).hasSize(2).containsOnlyOnce(PaymentOutcome.ACCEPTED);
+        }
     }
 
     @Test
@@ -186,9 +192,7 @@ class AcceptedRetryTest {
 
         PaymentOutcome outcome = submitAt(OTHER_GROUP, payer.signAgain(payment));
 
-        expectFailure(
-                "groups that cannot reach each other do not compare their payment IDs",
-                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
+        assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     @Test

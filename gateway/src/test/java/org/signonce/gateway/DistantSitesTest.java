@@ -48,7 +48,7 @@ class DistantSitesTest {
         fixture.simulation.runFor(Duration.ofSeconds(10));
         List<Endpoint> destinations = new ArrayList<>();
         fixture.simulation.getNetwork().addObserver(message -> {
-            if (message.isRequest() && message.request().method().name().equals("gateway.replicate_payments")) {
+            if (message.isRequest() && message.request().method().name().equals("gateway.replicate_certificates")) {
                 destinations.add(message.destination());
             }
         });

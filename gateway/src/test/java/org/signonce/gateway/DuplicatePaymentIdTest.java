@@ -13,11 +13,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.gateway.replication.HomeMethods;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
-import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
@@ -84,11 +85,11 @@ class DuplicatePaymentIdTest {
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
     }
 
-    /** The second spend follows at once, before the background stream can carry the payment ID. */
+    /** The second spend follows at once, before a background copy can carry the payment ID. */
     @ParameterizedTest
     @CsvSource({"0, 1", "0, 2", "1, 0", "2, 1"})
     void peerRefusesASecondSpendRightAfterTheAcceptanceAndAcceptsTheRestOfItsBatch(int firstIndex, int secondIndex) {
-        dropFingerprintStream();
+        dropBackgroundCopies();
         assertThat(fixture.submitPayment(firstIndex, fixture.createRequest(first)))
                 .isEqualTo(PaymentOutcome.ACCEPTED);
         PaymentOutcome[] outcomes = new PaymentOutcome[3];
@@ -112,7 +113,7 @@ class DuplicatePaymentIdTest {
 
     @Test
     void atMostOneOfConcurrentSpendsAtAllGatewaysIsAccepted() {
-        dropFingerprintStream();
+        dropBackgroundCopies();
         int acceptedCount = 0;
         for (int delayMicros = 0; delayMicros < 20_000; delayMicros += 500) {
             Payment invoice = payer.signPayment();
@@ -135,10 +136,9 @@ class DuplicatePaymentIdTest {
         assertThat(acceptedCount).isPositive();
     }
 
-    /** The ledger is down, so the discarded certificate is still in the log at the restart. */
     @Test
     void refusalOutlastsAPowerLossOfTheWholeGroup() {
-        dropFingerprintStream();
+        dropBackgroundCopies();
         fixture.stopLedger();
         assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
                 .isEqualTo(PaymentOutcome.ACCEPTED);
@@ -156,106 +156,38 @@ class DuplicatePaymentIdTest {
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(2 * PRICE);
     }
 
-    @Test
-    void refusalOutlastsDamageToTheRecordOfItsDiscard() {
-        dropFingerprintStream();
-        fixture.stopLedger();
-        assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
-                .isEqualTo(PaymentOutcome.ACCEPTED);
-        assertThat(fixture.submitPayment(first)).isEqualTo(PaymentOutcome.ACCEPTED);
-        assertThat(fixture.submitPayment(2, fixture.createRequest(second)).refusal())
-                .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
-        SimulatedDisk disk = fixture.gatewayMachines.get(2).getDisk();
-        String segment = Collections.max(disk.listFiles().stream()
-                .filter(name -> name.matches("certificates\\..*log"))
-                .toList());
-        int discardOffset = disk.getFileSize(segment) - 1;
-        assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
-                .isEqualTo(PaymentOutcome.ACCEPTED);
-        disk.corruptByte(segment, discardOffset);
-
-        fixture.restartGateway(2, false);
-        fixture.startLedger();
-        fixture.runBatches(8);
-
-        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(3 * PRICE);
-    }
-
-    /** The damaged gateway starts last, so peers that restart copy its outbox at once. */
-    @ParameterizedTest
-    @CsvSource({"true, 1", "true, 3", "false, 3"})
-    void refusalOutlastsDamageToItsDiscardAndARestart(boolean isLastRecord, int restartCount) {
-        Cancellable loss = fixture.dropMethods("gateway.share_fingerprints");
-        fixture.stopLedger();
-        assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
-                .isEqualTo(PaymentOutcome.ACCEPTED);
-        assertThat(fixture.submitPayment(first)).isEqualTo(PaymentOutcome.ACCEPTED);
-        SimulatedDisk disk = fixture.gatewayMachines.get(2).getDisk();
-        fixture.runBatches(3);
-        assertThat(fixture.submitPayment(2, fixture.createRequest(second)).refusal())
-                .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
-        loss.cancel();
-        String segment = Collections.max(disk.listFiles().stream()
-                .filter(name -> name.matches("certificates\\..*log"))
-                .toList());
-        int discardOffset = disk.getFileSize(segment) - 1;
-        if (!isLastRecord) {
-            assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
-                    .isEqualTo(PaymentOutcome.ACCEPTED);
-        }
-        fixture.runBatches(3);
-        fixture.gatewayMachines.subList(3 - restartCount, 3).forEach(SimulatedMachine::kill);
-        disk.corruptByte(segment, discardOffset);
-
-        for (int index = 3 - restartCount; index < 3; index++) {
-            fixture.startGateway(index);
-            fixture.runBatches(3);
-        }
-        fixture.startLedger();
-        fixture.runBatches(8);
-
-        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo((isLastRecord ? 2 : 3) * PRICE);
-    }
-
-    @Test
-    void refusalOutlastsDamageToBothCopiesOfItsDiscardWithAScrubBetween() {
-        dropFingerprintStream();
-        fixture.stopLedger();
-        assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
-                .isEqualTo(PaymentOutcome.ACCEPTED);
-        assertThat(fixture.submitPayment(first)).isEqualTo(PaymentOutcome.ACCEPTED);
-        assertThat(fixture.submitPayment(2, fixture.createRequest(second)).refusal())
-                .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
-        SimulatedDisk disk = fixture.gatewayMachines.get(2).getDisk();
-
-        for (String logName : List.of("discarded-certificates", "certificates")) {
-            String segment = Collections.max(disk.listFiles().stream()
-                    .filter(name -> name.matches(logName + "\\..*log"))
-                    .toList());
-            assertThat(fixture.gateways[2].getStatus()).containsEntry("damaged_files", List.of());
-            disk.corruptByte(segment, disk.getFileSize(segment) - 1);
-            fixture.runBatches(40);
-        }
-        fixture.restartGateway(2, false);
-        fixture.startLedger();
-        fixture.runBatches(8);
-
-        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(2 * PRICE);
-    }
-
-    private void dropFingerprintStream() {
+    private void dropBackgroundCopies() {
         fixture.simulation
                 .getNetwork()
-                .dropMessages(message -> message.request().method().name().equals("gateway.share_fingerprints"));
+                .dropMessages(message -> message.hasMethod(HomeMethods.COPY)
+                        && message.decodeRequest(HomeMethods.COPY).purpose() == HomeMethods.CopyPurpose.FOLLOW);
     }
 
     @Test
-    void refusedSpendDoesNotTakeThePaymentId() {
-        fixture.guarantors.forEach(
-                guarantor -> guarantor.tryRecord(payer.signConflict(first).spend()));
+    void forgedOrUnauthorizedSpendDoesNotTakeThePaymentId() {
+        Payment forged =
+                new Payment(new SignedSpend(first.spend(), second.signedSpend().signature()), first.locks());
+        var stranger = fixture.tokens.issueTerminalCredential(fixture.merchant.getPublicKey(), 8);
 
-        assertThat(fixture.submitPayment(first).refusal()).isEqualTo(RefusalCode.CONFLICT);
+        assertThat(fixture.submitPayment(forged).refusal()).isEqualTo(RefusalCode.INVALID_SIGNATURE);
+        assertThat(fixture.submitPayment(0, PaymentRequest.ofTerminal(stranger, first, PRICE, 300))
+                        .refusal())
+                .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        assertThat(fixture.submitPayment(0, PaymentRequest.ofWallet(first, 300)).refusal())
+                .isEqualTo(RefusalCode.UNAUTHENTICATED);
+        assertThat(fixture.submitPayment(0, PaymentRequest.ofTerminal(fixture.terminal, first, PRICE + 1, 300))
+                        .refusal())
+                .isEqualTo(RefusalCode.WRONG_AMOUNT);
 
         assertThat(fixture.submitPayment(second)).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void validSpendTakesThePaymentIdAlthoughItsVotesFail() {
+        fixture.guarantors.forEach(
+                guarantor -> guarantor.tryRecord(payer.signConflict(first).spend()));
+        assertThat(fixture.submitPayment(first).refusal()).isEqualTo(RefusalCode.CONFLICT);
+
+        assertThat(fixture.submitPayment(second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
     }
 }

@@ -27,6 +27,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.NamedReversal;
+import org.signonce.protocol.api.gateway.PaymentIdHome;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
@@ -100,6 +101,17 @@ public final class GatewayFixture {
         /** Signs the next range over to the fixture's merchant. */
         Payment signPayment() {
             return signPayment(new Payee.Account(merchant.getPublicKey()));
+        }
+
+        /** Like {@link #signPayment()}, with a payment ID whose home is the group {@code groupIndex}. */
+        Payment signPaymentWithHome(int groupIndex) {
+            PaymentId paymentId;
+            do {
+                paymentId = PaymentId.createRandom(terminal.terminalId(), keys.random);
+            } while (PaymentIdHome.selectGroup(keys.networkId, merchant.getPublicKey(), paymentId, gateways.length / 3)
+                    != groupIndex);
+            nextOffset += PRICE;
+            return signRange(new Payee.Account(merchant.getPublicKey()), nextOffset - PRICE, PRICE, paymentId);
         }
 
         Payment signPayment(Payee payee) {

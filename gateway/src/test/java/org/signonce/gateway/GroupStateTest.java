@@ -1,10 +1,10 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,28 +13,12 @@ import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
-import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.protocol.Spend;
-import org.signonce.protocol.Statement;
-import org.signonce.protocol.Vote;
-import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
-import org.signonce.protocol.codec.ByteReader;
-import org.signonce.protocol.codec.ByteWriter;
-import org.signonce.protocol.codec.Codec;
-import org.signonce.protocol.codec.Empty;
-import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.protocol.crypto.SigningKey;
-import org.signonce.protocol.rpc.Access;
-import org.signonce.protocol.rpc.ErrorCode;
-import org.signonce.protocol.rpc.Method;
-import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
@@ -83,7 +67,10 @@ class GroupStateTest {
     void gatewayThatWasDownLearnsTheConvictionFromOnePeer() {
         fixture.gatewayMachines.getFirst().kill();
         convictFirstOperator();
-        fixture.gatewayMachines.get(1).kill();
+        fixture.simulation
+                .getNetwork()
+                .dropMessages(message -> message.request().method().name().equals("gateway.exchange_group_state_v2")
+                        && List.of(message.source(), message.destination()).contains(fixture.getGateway(1)));
 
         fixture.startGateway(0);
 
@@ -104,7 +91,7 @@ class GroupStateTest {
 
         assertNoPaymentIsAccepted(0);
         assertThat(fixture.submitPayment(payer.signPayment()).refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
-        assertThat(fixture.gateways[0].findUnreadyReason()).asString().contains("convictions");
+        assertThat(fixture.gateways[0].findUnreadyReason()).asString().contains("start both other gateways");
         fixture.startGateway(1);
         fixture.awaitReady();
         assertNoPaymentIsAccepted(0);
@@ -133,22 +120,6 @@ class GroupStateTest {
     }
 
     @Test
-    void twoGatewaysRestartWithoutTheThirdWhileAWatchtowerIsDown() {
-        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
-        fixture.simulation.getNetwork().isolate(List.of(fixture.watchtowers.getLast().endpoint));
-        fixture.startGateway(0);
-        fixture.startGateway(1);
-        fixture.runBatches(5);
-
-        PaymentOutcome outcome = fixture.submitPayment(payer.signPayment());
-
-        assertThat(fixture.gateways[0].isReady()).isEqualTo(outcome.isAccepted());
-        expectFailure(
-                "two gateways that restart without the third need every watchtower",
-                () -> assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED));
-    }
-
-    @Test
     void oldDiskCountsNoVoteWhoseConvictionOnlyAStoppedWatchtowerHolds() {
         SimulatedDisk oldDisk = fixture.gatewayMachines.getFirst().getDisk().copyDurable();
         fixture.gatewayMachines.get(2).kill();
@@ -163,6 +134,49 @@ class GroupStateTest {
         assertNoPaymentIsAccepted(0);
     }
 
+    /** The convicted operator leaves exactly k others that vote, or one fewer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartBesideAStoppedPeerNeedsNoLedgerAndNoWatchtowerAtFiveOfSeven(boolean isDiskLost) {
+        var wide = new GatewayFixture(82, Map.of(), 1, new TestNetwork(82, 5, 7));
+        Payer sender = wide.createPayer();
+        Payment first = sender.signPayment();
+        wide.stopLedger();
+        wide.watchtowers
+                .getFirst()
+                .evidence
+                .addAll(Evidence.extract(
+                        wide.keys.certify(first, 0), wide.keys.certify(sender.signConflict(first), 0)));
+        wide.runBatches(2);
+        wide.dropMethods(WatchtowerMethods.READ_FEED.name());
+        wide.gatewayMachines.get(2).kill();
+        wide.runBatches(1);
+
+        wide.restartGateway(0, isDiskLost);
+        wide.runBatches(3);
+
+        assertThat(wide.gateways[0].getStatus()).containsEntry("recovery_state", "recovered");
+        assertThat(wide.submitPayment(sender.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        wide.setBehavior(Behavior.UNAVAILABLE, 5, 6);
+        assertThat(wide.submitPayment(sender.signPayment()).isAccepted()).isFalse();
+    }
+
+    @Test
+    void restartBesideAStoppedPeerWaitsForAWatchtowerAtThreeOfFive() {
+        var loss = fixture.dropMethods(WatchtowerMethods.READ_FEED.name());
+        fixture.gatewayMachines.get(2).kill();
+        fixture.runBatches(1);
+
+        fixture.restartGateway(0, false);
+        fixture.runBatches(3);
+
+        assertThat(fixture.gateways[0].findUnreadyReason()).asString().contains("convictions");
+        assertThat(fixture.submitPayment(payer.signPayment()).refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
+        loss.cancel();
+        fixture.simulation.runUntil(fixture.gateways[0]::isReady, GatewayFixture.LONG_TIMEOUT);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
     @Test
     void laterCommitteeIsKnownOnANewDisk() {
         Committee committee = new Committee(1, fixture.keys.committee.operators(), 4);
@@ -175,135 +189,6 @@ class GroupStateTest {
         fixture.awaitReady();
 
         assertThat(fixture.submitPayment(member.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
-    }
-
-    @Test
-    void newGroupBecomesReadyWithoutItsThirdMember() {
-        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
-
-        fixture.restartGateway(0, true);
-        fixture.runBatches(1);
-        fixture.restartGateway(1, true);
-        fixture.runBatches(2);
-
-        assertThat(List.of(fixture.gateways[0], fixture.gateways[1])).allMatch(GatewayNode::isReady);
-    }
-
-    @Test
-    void newDiskIsNotReadyWhileThePeersLackTheMethodsThatRebuildIt() {
-        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
-        fixture.gatewayMachines.subList(1, 3).forEach(this::startWithoutRebuildMethods);
-        fixture.restartGateway(0, true);
-        fixture.runBatches(3);
-        assertThat(fixture.gateways[0].isReady()).isFalse();
-
-        fixture.restartGateway(1, false);
-        fixture.runBatches(3);
-        assertThat(fixture.gateways[0].isReady()).isFalse();
-
-        fixture.restartGateway(2, false);
-        fixture.runBatches(3);
-        assertThat(fixture.gateways[0].isReady()).isTrue();
-    }
-
-    @Test
-    void existingDiskTakesPaymentsBesidePeersThatLackTheNewerMethods() {
-        assertRestartBesideOlderPeersTakesPayments();
-    }
-
-    private void assertRestartBesideOlderPeersTakesPayments() {
-        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
-        fixture.gatewayMachines.subList(1, 3).forEach(this::startWithoutRebuildMethods);
-        fixture.stopLedger();
-
-        fixture.restartGateway(0, false);
-        fixture.runBatches(1);
-
-        assertThat(fixture.gateways[0].isReady()).isTrue();
-        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
-    }
-
-    @Test
-    void convictionForAFalseStatementDoesNotSeparateAGatewayFromOlderPeers() {
-        Spend spend = payer.signPayment().spend();
-        Input range = spend.inputs().getFirst();
-        SigningKey operator = fixture.keys.operatorKeys.getFirst();
-        Statement statement = Statement.sign(
-                fixture.keys.networkId,
-                range,
-                List.of(new Statement.Entry(range.offset(), range.end(), Statement.RELEASED)),
-                operator);
-        fixture.watchtowers
-                .getFirst()
-                .evidence
-                .add(new Evidence.DeniedVote(
-                        spend, Vote.sign(fixture.keys.networkId, spend.id(), operator), statement));
-        fixture.runBatches(2);
-        assertThat(fixture.gateways[0].getStatus())
-                .containsEntry("convicted_operators", List.of(operator.getPublicKey()));
-
-        assertRestartBesideOlderPeersTakesPayments();
-    }
-
-    @Test
-    void secondSpendIsNotAcceptedBesidePeersThatCheckNoPaymentId() {
-        Payment payment = payer.signPayment();
-        fixture.gatewayMachines.getFirst().kill();
-        assertThat(fixture.submitPayment(1, fixture.createRequest(payment))).isEqualTo(PaymentOutcome.ACCEPTED);
-        assertRestartBesideOlderPeersTakesPayments();
-
-        PaymentOutcome outcome = fixture.submitPayment(payer.signAgain(payment));
-
-        expectFailure(
-                "a half-upgraded group can accept a payment ID twice",
-                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
-    }
-
-    /** A gateway of 0.2.0 takes {@code UNKNOWN_METHOD} as a complete copy, and would report an empty disk as rebuilt. */
-    @ParameterizedTest
-    @ValueSource(ints = {414, 415})
-    void retiredCopyMethodIsUnavailable(int methodId) {
-        var method = new Method<>(methodId, "gateway.copy", Access.SAME_ORGANIZATION, PublicKey.CODEC, Empty.CODEC);
-        SimulatedMachine peer = fixture.gatewayMachines.get(1);
-        peer.kill();
-        Network network = peer.boot().getNetwork();
-
-        CallResult<Empty> result = fixture.simulation.await(callback -> network.call(
-                fixture.getGateway(0), method, payer.key.getPublicKey(), GatewayFixture.LONG_TIMEOUT, callback));
-
-        assertThat(result)
-                .isInstanceOfSatisfying(
-                        CallResult.Failure.class,
-                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
-    }
-
-    /** Serves only the time bound, the group state and the outbox methods 410 to 413, whose requests it acknowledges unread. */
-    private void startWithoutRebuildMethods(SimulatedMachine machine) {
-        Network network = machine.boot().getNetwork();
-        Codec<byte[]> unread = new Codec<>(ByteWriter::writeRaw, reader -> reader.readRaw(reader.getRemaining()));
-        for (int id = 410; id <= 413; id++) {
-            Method<byte[], Empty> method =
-                    new Method<>(id, "gateway.outbox_" + id, Access.SAME_ORGANIZATION, unread, Empty.CODEC);
-            network.register(method, (_, _, responder) -> responder.respond(Empty.INSTANCE));
-        }
-        network.register(
-                new Method<>(416, "gateway.exchange_group_state", Access.SAME_ORGANIZATION, unread, unread),
-                (_, state, responder) -> {
-                    // The registry follows the version, the member index and a flag.
-                    Registry registry =
-                            Registry.readFrom(new ByteReader(fixture.keys.networkId, state, 3, state.length - 3));
-                    if (!registry.equals(registry.toNarrowFormat())) {
-                        responder.fail(ErrorCode.MALFORMED, "the registry is not in the narrow format");
-                        return;
-                    }
-                    // The member index follows the version.
-                    state[1] = (byte) fixture.gatewayMachines.indexOf(machine);
-                    responder.respond(state);
-                });
-        network.register(
-                GatewayMethods.GET_TIME_BOUND,
-                (_, _, responder) ->
-                        responder.respond(fixture.simulation.getWallMillis() + GatewayFixture.BATCH_INTERVAL_MILLIS));
     }
 
     /** Leaves the ledger and the watchtowers without a record, and only a quorum that includes the convicted operator. */

@@ -89,9 +89,7 @@ class LedgerReceiptTest {
         fixture.runBatches(10);
         AtomicInteger callCount = new AtomicInteger();
         fixture.simulation.getNetwork().addObserver(message -> {
-            if (message.isRequest()
-                    && fixture.getGateway(0).equals(message.source())
-                    && message.request().method().name().equals("ledger.submit_certificates")) {
+            if (message.isRequest() && message.request().method().name().equals("ledger.submit_certificates")) {
                 callCount.incrementAndGet();
             }
         });

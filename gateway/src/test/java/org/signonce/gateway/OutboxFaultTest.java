@@ -227,7 +227,7 @@ class OutboxFaultTest {
         for (SimulatedMachine machine : fixture.gatewayMachines) {
             // The log keeps a bounded number of deleted segments for reuse.
             assertThat(machine.getDisk().listFiles())
-                    .filteredOn(name -> !name.endsWith(".spare") && !name.startsWith("payment-ids"))
+                    .filteredOn(name -> !name.endsWith(".spare") && !name.startsWith("payment-id-journal"))
                     .hasSizeLessThan(5);
         }
     }

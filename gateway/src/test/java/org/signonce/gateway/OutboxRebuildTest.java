@@ -2,7 +2,6 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,7 +10,6 @@ import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
-import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome.State;
@@ -126,8 +124,9 @@ class OutboxRebuildTest {
     }
 
     @Test
-    void newDiskNeitherServesPaymentsNorIsReadyUntilItHasCopiedEveryPeer() {
+    void newDiskTakesPaymentsAfterAHandOverButIsNotReadyUntilItHasCopiedEveryPeer() {
         fixture.gatewayMachines.get(1).kill();
+        fixture.runBatches(1);
 
         fixture.restartGateway(0, true);
         fixture.runBatches(3);
@@ -135,11 +134,7 @@ class OutboxRebuildTest {
         fixture.runBatches(3);
 
         assertThat(fixture.gateways[0].findUnreadyReason()).asString().contains("outboxes");
-        PaymentOutcome outcome = fixture.submitPayment(payer.signPayment());
-        expectFailure(
-                "a new disk takes no payments while a peer is down",
-                () -> assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED));
-        assertThat(outcome.refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.startGateway(1);
         fixture.awaitReady();
         assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);

@@ -1,7 +1,6 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -70,15 +69,13 @@ class PaymentIdRecoveryTest {
 
         assertSecondSpendIsNotAccepted(2, 0, 1);
         IntStream.range(0, 3)
-                .forEach(index -> assertThat(submitAt(index, first))
-                        .isIn(
-                                PaymentOutcome.ACCEPTED,
-                                hasLoserHeardPeers ? PaymentOutcome.ACCEPTED : PaymentOutcome.PENDING));
+                .forEach(index ->
+                        assertThat(submitAt(index, first)).isIn(PaymentOutcome.ACCEPTED, PaymentOutcome.PENDING));
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
     }
 
     @Test
-    void oldDiskLearnsThePaymentIdFromTheLedgerWhileItsOtherHolderIsDown() {
+    void oldDiskWaitsForThePeerThatHoldsThePaymentId() {
         fixture.gatewayMachines.get(1).kill();
         SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
         fixture.startGateway(1);
@@ -90,6 +87,8 @@ class PaymentIdRecoveryTest {
         fixture.startGateway(2);
 
         assertSecondSpendIsNotAccepted(2, 1);
+        fixture.startGateway(0);
+        assertSecondSpendIsNotAccepted(2, 1, 0);
         assertThat(submitAt(2, first)).isEqualTo(PaymentOutcome.ACCEPTED);
         assertThat(submitAt(2, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
@@ -100,8 +99,10 @@ class PaymentIdRecoveryTest {
         SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
         fixture.gatewayMachines.get(1).pause();
         fixture.runBatches(batchesBetweenLosses);
-        fixture.simulation.getNetwork().isolate(List.of(fixture.getGateway(2)));
         fixture.gatewayMachines.get(1).resume();
+        // The other two have bound themselves to each other, and need a moment to release that.
+        fixture.simulation.runFor(Duration.ofMillis(100L * batchesBetweenLosses));
+        fixture.simulation.getNetwork().isolate(List.of(fixture.getGateway(2)));
         fixture.runBatches(3);
         assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.runBatches(3);
@@ -112,23 +113,28 @@ class PaymentIdRecoveryTest {
         fixture.startGateway(1);
 
         assertSecondSpendIsNotAccepted(2, 1);
+        fixture.startGateway(0);
+        assertSecondSpendIsNotAccepted(2, 1, 0);
         assertThat(submitAt(2, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     @Test
     void emptyDiskDoesNotTrustARunningPeerThatMissedTheLastPayment() {
-        fixture.dropMethods("gateway.share_fingerprints", "ledger.submit_certificates");
+        fixture.dropMethods("ledger.submit_certificates");
+        fixture.simulation.getNetwork().blockLink(fixture.getGateway(0), fixture.getGateway(2));
+        fixture.simulation.getNetwork().blockLink(fixture.getGateway(1), fixture.getGateway(2));
         assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.gatewayMachines.get(1).kill();
 
         fixture.restartGateway(0, true);
+        fixture.simulation.getNetwork().heal();
 
         assertSecondSpendIsNotAccepted(2, 0);
     }
 
     @Test
     void emptyDiskConfirmsNoPaymentIdBeforeItHasCopiedThem() {
-        fixture.dropMethods("gateway.share_fingerprints", "gateway.copy_fingerprints");
+        fixture.dropMethods("gateway.copy_payment_ids");
         assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
 
         fixture.restartGateway(0, true);
@@ -137,47 +143,34 @@ class PaymentIdRecoveryTest {
     }
 
     @Test
-    void twoGatewaysThatRestartedWithoutTheThirdAcceptInALedgerOutage() {
-        acceptWithoutThirdGateway();
-        IntStream.range(0, 2).forEach(fixture::startGateway);
-        fixture.runBatches(3);
-        assertThat(submitAt(0, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+    void gatewayThatIsStoppedRightAfterAPeersCrashWaitsForTheHandOver() {
+        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(2);
+        fixture.gatewayMachines.get(2).kill();
+        fixture.simulation.runFor(Duration.ofMillis(150));
 
-        fixture.stopLedger();
-        PaymentOutcome outcome = submitAt(0, payer.signPayment());
+        fixture.simulation.awaitCompletion(fixture.gateways[0]::stop);
+        fixture.restartGateway(0, false);
+        fixture.simulation.runUntil(fixture.gateways[0]::isReady, GatewayFixture.LONG_TIMEOUT);
 
-        assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED);
-        fixture.restartGateway(2, true);
-        fixture.runBatches(3);
+        assertThat(submitAt(0, second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
         assertThat(submitAt(0, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     @Test
-    void gatewaysThatRestartInALedgerOutageWithoutTheThirdAreNotReadyUntilItEnds() {
+    void twoGatewaysThatRestartTogetherWaitForTheThirdButNotForTheLedger() {
         acceptWithoutThirdGateway();
-        fixture.stopLedger();
         IntStream.range(0, 2).forEach(fixture::startGateway);
         fixture.runBatches(3);
         assertThat(submitAt(0, payer.signPayment()).refusal()).isEqualTo(RefusalCode.UNAVAILABLE);
-        assertThat(fixture.gateways[0].findUnreadyReason()).contains("start that gateway, or the ledger");
-
-        fixture.startLedger();
-        fixture.runBatches(5);
-
-        assertThat(fixture.gateways[0].findUnreadyReason()).isNull();
-        assertThat(submitAt(0, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
-    }
-
-    @Test
-    void oldDiskThatHasReadTheLedgerAcceptsOnlyNewPaymentIdsInALedgerOutage() {
-        restoreBesideAPeerThatReceivedNoCalls();
-        fixture.runBatches(5);
-
+        assertThat(fixture.gateways[0].findUnreadyReason()).contains("start both other gateways");
         fixture.stopLedger();
 
-        assertSecondSpendIsNotAccepted(2, 1);
-        assertThat(submitAt(2, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
-        assertThat(fixture.gateways[2].findUnreadyReason()).isNull();
+        fixture.restartGateway(2, true);
+        fixture.awaitReady();
+
+        assertThat(submitAt(2, second).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        assertThat(submitAt(0, payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     @Test
@@ -232,9 +225,7 @@ class PaymentIdRecoveryTest {
 
         PaymentOutcome outcome = submitAt(2, second);
 
-        expectFailure(
-                "a restored gateway lacks an unsettled payment ID while its other holder is down",
-                () -> assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED));
+        assertThat(outcome).isNotEqualTo(PaymentOutcome.ACCEPTED);
     }
 
     @Test
@@ -267,29 +258,6 @@ class PaymentIdRecoveryTest {
         loss.cancel();
         fixture.gatewayMachines.get(1).replaceDisk(oldDisk);
         fixture.startGateway(1);
-    }
-
-    @Test
-    void peerThatWasIsolatedWhileIncompleteDoesNotCompleteAnOldDisk() {
-        SimulatedDisk oldDisk = fixture.gatewayMachines.get(1).getDisk().copyDurable();
-        fixture.gatewayMachines.forEach(SimulatedMachine::kill);
-        IntStream.of(0, 2).forEach(fixture::startGateway);
-        fixture.runBatches(3);
-        fixture.gatewayMachines.get(2).pause();
-        fixture.simulation.getNetwork().isolate(List.of(fixture.getGateway(2)));
-        fixture.startGateway(1);
-        fixture.runBatches(6);
-        assertThat(submitAt(0, first)).isEqualTo(PaymentOutcome.ACCEPTED);
-        fixture.runBatches(3);
-        fixture.gatewayMachines.subList(0, 2).forEach(SimulatedMachine::kill);
-        fixture.simulation.getNetwork().heal();
-        fixture.gatewayMachines.get(2).resume();
-
-        fixture.gatewayMachines.get(1).replaceDisk(oldDisk);
-        fixture.startGateway(1);
-        fixture.runBatches(5);
-
-        assertSecondSpendIsNotAccepted(2, 1);
     }
 
     private void acceptWithoutThirdGateway() {

@@ -1,7 +1,6 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -59,7 +58,7 @@ class RefusalFinalityTest {
 
     @Test
     void spendThatNoPeerHasConfirmedIsNotChargedBesideAnotherOfItsPaymentId() {
-        Payment payment = payer.signPayment();
+        Payment payment = payer.signPaymentWithHome(0);
         IntStream.of(1, 2)
                 .forEach(peer ->
                         fixture.simulation.getNetwork().blockLink(fixture.getGateway(0), fixture.getGateway(peer)));
@@ -116,15 +115,11 @@ class RefusalFinalityTest {
         IntStream.of(1, 0).forEach(fixture::startGateway);
         fixture.runBatches(6);
 
-        long balance = fixture.getBalance(fixture.merchant);
-        assertThat(balance).isGreaterThanOrEqualTo(GatewayFixture.PRICE);
-        expectFailure(
-                "a spend that was pending at a crash is charged if no running peer remembers the other's acceptance",
-                () -> assertThat(balance).isEqualTo(GatewayFixture.PRICE));
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
     }
 
     private Payment acceptBesideAPendingSpend() {
-        Payment payment = payer.signPayment();
+        Payment payment = payer.signPaymentWithHome(0);
         IntStream.of(1, 2)
                 .forEach(peer ->
                         fixture.simulation.getNetwork().blockLink(fixture.getGateway(0), fixture.getGateway(peer)));
@@ -179,11 +174,9 @@ class RefusalFinalityTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void lostDiskDoesNotChangeTheWinnerOfARace(int lostIndex) {
-        Cancellable dropRule = fixture.dropMethods("gateway.inspect_spends");
         raceForPaymentIds();
         fixture.restartGateway(lostIndex, true);
         fixture.awaitReady();
-        dropRule.cancel();
 
         outcomesByPayment.forEach((payment, outcome) -> {
             for (int index = 0; index < 3; index++) {
@@ -222,7 +215,7 @@ class RefusalFinalityTest {
                 ? PaymentRequest.ofWallet(
                         sender.signPayment(new Payee.Account(sender.key.getPublicKey())), GatewayFixture.TIMEOUT_MILLIS)
                 : fixture.createRequest(sender.signPayment());
-        Cancellable loss = fixture.dropMethods("gateway.replicate_payments", "gateway.share_fingerprints");
+        Cancellable loss = fixture.dropMethods("gateway.replicate_certificates");
         assertThat(fixture.submitPayment(0, request).refusal()).isNull();
         fixture.gatewayMachines.getFirst().kill();
         loss.cancel();

@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
-import org.signonce.gateway.group.GroupState.MerchantRecord;
+import org.signonce.gateway.replication.GroupState;
+import org.signonce.gateway.replication.GroupState.MerchantRecord;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -148,11 +149,11 @@ public final class MerchantRegistry {
                 .toList();
     }
 
-    void setChangeListener(Runnable listener) {
+    public void setChangeListener(Runnable listener) {
         changeListener = listener;
     }
 
-    List<MerchantRecord> exportRecords() {
+    public List<MerchantRecord> exportRecords() {
         return merchantsByKey.values().stream()
                 .filter(merchant -> merchant.changeCount > 0)
                 .limit(GroupState.MAX_MERCHANTS)
@@ -160,7 +161,7 @@ public final class MerchantRegistry {
                 .toList();
     }
 
-    void mergeRecords(List<MerchantRecord> records) {
+    public void mergeRecords(List<MerchantRecord> records) {
         for (MerchantRecord record : records) {
             raiseChangeCount(merchantsByKey.computeIfAbsent(record.merchant(), Merchant::new), record.changeCount());
         }

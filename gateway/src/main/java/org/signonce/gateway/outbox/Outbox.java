@@ -5,18 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.config.GatewayConfig;
-import org.signonce.gateway.group.PaymentIdClaims;
-import org.signonce.gateway.group.RecentSpends;
-import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
-import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.Endpoint;
@@ -35,22 +31,22 @@ import org.slf4j.LoggerFactory;
 public final class Outbox {
     private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
-    private static final String COPYING_MESSAGE = "the gateway is copying the payment IDs";
+
+    /** No record of this outbox has this sequence, so every heartbeat reports it as finished. */
+    private static final long FINISHED_SEQUENCE = 0;
 
     private final Environment environment;
     private final OutboxKind kind;
     private final OutboxStore store;
-    private final DiscardLog discards;
     private final OutboxCapacity capacity;
     private final OutboxReplica replica;
     private final OutboxReplicator replicator;
-    private final RecentSpends recentSpends;
     private final long takeoverDelayMillis;
     private final List<Endpoint> peers;
     private final OutboxRebuilder rebuilder;
     private @Nullable Processor processor;
     private long incarnation;
-    private long nextSequence;
+    private long nextSequence = FINISHED_SEQUENCE + 1;
     private long lastTickMillis;
     private boolean isDiskStalled;
     private long ownSpilledCount;
@@ -73,9 +69,8 @@ public final class Outbox {
             NetworkId networkId,
             GatewayConfig config,
             OutboxKind kind,
-            SequencedMap<Endpoint, Integer> sitesByPeer,
-            RecentSpends recentSpends) {
-        this(environment, networkId, config, kind, sitesByPeer, recentSpends, kind.getIndexCapacity());
+            SequencedMap<Endpoint, Integer> sitesByPeer) {
+        this(environment, networkId, config, kind, sitesByPeer, kind.getIndexCapacity());
     }
 
     Outbox(
@@ -84,16 +79,13 @@ public final class Outbox {
             GatewayConfig config,
             OutboxKind kind,
             SequencedMap<Endpoint, Integer> sitesByPeer,
-            RecentSpends recentSpends,
             int indexCapacity) {
-        this.recentSpends = recentSpends;
         this.environment = environment;
         this.kind = kind;
         this.peers = List.copyOf(sitesByPeer.keySet());
         RepairableLog log = environment.getStorage().openLogForRepair(kind.getLogName());
         this.store = new OutboxStore(
                 environment, networkId, log, indexCapacity, this::handleIndexedEntry, this::handleDamage);
-        this.discards = new DiscardLog(environment.getStorage(), networkId, "discarded-" + kind.getLogName());
         this.capacity = new OutboxCapacity(environment, store, config.maxOutboxBytes(), 1);
         this.replicator = new OutboxReplicator(environment, kind, sitesByPeer);
         this.takeoverDelayMillis = config.takeoverDelayMillis();
@@ -117,38 +109,14 @@ public final class Outbox {
         storage.createLog(kind.getLogName()).close(() -> {});
     }
 
-    /** Fails the retired copy methods. Their caller would take {@code UNKNOWN_METHOD} as a complete copy. */
-    public static void refuseRetiredMethods(Network network) {
-        Codec<Empty> ignoredRequest = new Codec<>((_, _) -> {}, reader -> {
-            reader.skip(reader.getRemaining());
-            return Empty.INSTANCE;
-        });
-        for (int methodId : List.of(414, 415)) {
-            network.register(
-                    new Method<>(
-                            methodId,
-                            "gateway.retired_" + methodId,
-                            Access.SAME_ORGANIZATION,
-                            ignoredRequest,
-                            Empty.CODEC),
-                    (_, _, responder) ->
-                            responder.fail(ErrorCode.UNAVAILABLE, "upgrade the calling gateway to copy this outbox"));
-        }
-    }
-
-    /** Recovers the log, copies what it lacks from the peers, serves the peers and starts the heartbeats. */
-    public void start(Processor entryProcessor) {
+    /** Recovers the log, copies what it lacks from the peers, serves the peers and starts the heartbeats. It skips the records of {@code discardedIds}. */
+    public void start(Processor entryProcessor, Set<RecordId> discardedIds) {
         processor = entryProcessor;
-        store.recoverEntries(discards::contains);
+        store.recoverEntries(discardedIds::contains);
         replica.resetContactTimes();
         Network network = environment.getNetwork();
         network.register(
-                kind.createReplicateMethod(),
-                (_, record, responder) -> storeCopy(record, PaymentIdClaims.NONE, responder, Empty.INSTANCE));
-        if (kind == OutboxKind.CERTIFICATES) {
-            network.register(
-                    ClaimingRecord.REPLICATE, (_, request, responder) -> handleClaimingRecord(request, responder));
-        }
+                kind.createReplicateMethod(), (_, record, responder) -> storeCopy(record, responder, Empty.INSTANCE));
         network.register(
                 kind.createHeartbeatMethod(), (_, heartbeat, responder) -> handleHeartbeat(heartbeat, responder));
         rebuilder.start();
@@ -166,58 +134,29 @@ public final class Outbox {
     public OutboxEntry appendRetained(int route, byte[] payload, Consumer<Boolean> callback) {
         OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, route, 0, payload);
         OutboxEntry entry = store.appendOwn(record, false);
-        store.awaitDurable(
-                replicator.replicate(record, PaymentIdClaims.NONE, result -> callback.accept(result.isDurable())));
+        store.awaitDurable(replicator.replicate(record, callback));
         return entry;
     }
 
-    /**
-     * Stores a record for the processor, which gets it after the write. A record with {@code claims} is discarded unless it becomes
-     * durable. This gateway must have assigned their payment IDs, so that a peer stores only what has a majority.
-     */
-    void append(
-            int route, long timeBoundMillis, byte[] payload, PaymentIdClaims claims, Consumer<WriteResult> callback) {
+    /** Stores a record for the processor. {@code callback} learns whether it became durable on two gateways; it is processed either way. */
+    void append(int route, long timeBoundMillis, byte[] payload, Consumer<Boolean> callback) {
         OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, route, timeBoundMillis, payload);
         OutboxEntry entry = store.appendOwn(record, true);
         boolean isSpilled = !store.isIndexed(entry);
         if (isSpilled && ownSpilledCount++ == 0) {
             minSpilledSequence = record.sequence();
         }
-        long exportCount = store.getExportCount();
-        Runnable onDurable = replicator.replicate(record, claims, result -> {
-            if (result.isDurable() || claims.isEmpty()) {
-                store.commit(entry);
-                callback.accept(result);
-                if (!isSpilled) {
-                    getProcessor().processEntry(entry);
-                }
-            } else {
-                boolean isDiscarded = store.discard(entry);
-                ownSpilledCount -= isDiscarded && isSpilled && record.incarnation() == incarnation ? 1 : 0;
-                boolean mayHaveCopy = result.mayHaveCopy() || !isDiscarded || store.getExportCount() != exportCount;
-                discards.addId(
-                        entry.id,
-                        () -> store.awaitDurable(
-                                () -> callback.accept(new WriteResult(false, result.conflicts(), mayHaveCopy))));
+        store.awaitDurable(replicator.replicate(record, isDurable -> {
+            callback.accept(isDurable);
+            if (!isSpilled) {
+                getProcessor().processEntry(entry);
             }
-        });
-        awaitDurable(claims, onDurable);
+        }));
     }
 
-    /** Waits for the log and, if there are claims, for their payment IDs. Both writes run in parallel. */
-    private void awaitDurable(PaymentIdClaims claims, Runnable onDurable) {
-        if (claims.isEmpty()) {
-            store.awaitDurable(onDurable);
-            return;
-        }
-        int[] remainingCount = {2};
-        Runnable onWritten = () -> {
-            if (--remainingCount[0] == 0) {
-                onDurable.run();
-            }
-        };
-        recentSpends.flushPaymentIds(onWritten);
-        store.awaitDurable(onWritten);
+    /** Returns a record that a peer stores and releases at once. */
+    public OutboxRecord createFinishedRecord(long timeBoundMillis, byte[] payload) {
+        return new OutboxRecord(incarnation, FINISHED_SEQUENCE, 0, timeBoundMillis, payload);
     }
 
     /**
@@ -227,18 +166,10 @@ public final class Outbox {
     public void renewEntry(OutboxEntry entry, long timeBoundMillis, byte[] payload) {
         OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, entry.getRoute(), timeBoundMillis, payload);
         OutboxEntry renewed = store.appendOwn(record, false);
-        store.awaitDurable(replicator.replicate(record, PaymentIdClaims.NONE, result -> {
-            store.release(result.isDurable() ? entry : renewed);
-            getProcessor().processEntry(result.isDurable() ? renewed : entry);
+        store.awaitDurable(replicator.replicate(record, isDurable -> {
+            store.release(isDurable ? entry : renewed);
+            getProcessor().processEntry(isDurable ? renewed : entry);
         }));
-    }
-
-    /** Appends a record with {@code payload} for the processor, and removes {@code entry}, also from later recoveries. */
-    public void replaceEntry(OutboxEntry entry, byte[] payload) {
-        append(entry.getRoute(), entry.timeBoundMillis, payload, PaymentIdClaims.NONE, _ -> {});
-        store.discard(entry);
-        // The new record must be durable before any discard of the old one.
-        store.awaitDurable(() -> discards.addId(entry.id, () -> {}));
     }
 
     /**
@@ -257,7 +188,6 @@ public final class Outbox {
 
     /** If {@code name} is this outbox's log, replaces its damaged entries, and deletes the segment once its records are finished. */
     public void repairLog(String name, long position) {
-        discards.repairLog(name, position);
         if (name.equals(kind.getLogName())) {
             store.repairEntries(position);
             store.retireSegment(position);
@@ -272,10 +202,6 @@ public final class Outbox {
     /** Returns whether this disk holds its share of the group's records, so that another disk may be replaced. */
     public boolean isRebuilt() {
         return rebuilder.isComplete();
-    }
-
-    boolean hasUncheckedClaims() {
-        return replicator.hasUncheckedClaims();
     }
 
     boolean isDiskStalled() {
@@ -303,12 +229,6 @@ public final class Outbox {
     public boolean hasOwnEntries() {
         return ownSpilledCount > 0
                 || !store.getIndexedIds(incarnation, nextSequence).isEmpty();
-    }
-
-    /** Returns whether the oldest unfinished entry was read from this gateway's log or a peer's. */
-    boolean hasRecoveredEntries() {
-        OutboxEntry oldest = store.getOldestEntry();
-        return oldest != null && oldest.isRecovered();
     }
 
     /** Returns the age of the oldest unfinished entry, given the current upper bound on ledger time. */
@@ -353,20 +273,8 @@ public final class Outbox {
         }
     }
 
-    private void handleClaimingRecord(ClaimingRecord request, Responder<PaymentIdClaims> responder) {
-        if (isCopyingPaymentIds()) {
-            responder.fail(ErrorCode.UNAVAILABLE, COPYING_MESSAGE);
-            return;
-        }
-        PaymentIdClaims conflicts = recentSpends.assignPaymentIds(request.claims());
-        if (conflicts.isEmpty()) {
-            storeCopy(request.record(), request.claims(), responder, conflicts);
-        } else {
-            responder.respond(conflicts);
-        }
-    }
-
-    private <R> void storeCopy(OutboxRecord record, PaymentIdClaims claims, Responder<R> responder, R acknowledgment) {
+    /** Stores a peer's record, and responds with {@code acknowledgment} once it is durable. */
+    public <R> void storeCopy(OutboxRecord record, Responder<R> responder, R acknowledgment) {
         replica.recordContact(record.incarnation());
         if (!store.contains(record.getId())) {
             if (!capacity.hasCapacity()) {
@@ -375,22 +283,16 @@ public final class Outbox {
             }
             store.appendCopy(record, OutboxEntry.Origin.REPLICATED);
         }
-        awaitDurable(claims, () -> responder.respond(acknowledgment));
+        store.awaitDurable(() -> responder.respond(acknowledgment));
     }
 
     private void handleHeartbeat(Heartbeat heartbeat, Responder<Empty> responder) {
         replica.handleHeartbeat(heartbeat);
-        if (isCopyingPaymentIds()) {
-            responder.fail(ErrorCode.UNAVAILABLE, COPYING_MESSAGE);
-        } else if (capacity.hasCapacity()) {
+        if (capacity.hasCapacity()) {
             responder.respond(Empty.INSTANCE);
         } else {
             responder.fail(ErrorCode.OVERLOADED, "the outbox is full");
         }
-    }
-
-    private boolean isCopyingPaymentIds() {
-        return kind == OutboxKind.CERTIFICATES && !recentSpends.isLoaded();
     }
 
     private Processor getProcessor() {
@@ -405,10 +307,7 @@ public final class Outbox {
         lastTickMillis = nowMillis;
         isDiskStalled = store.detectStall();
         replicator.sendHeartbeat(createHeartbeat());
-        // The copy shows which recovered certificates have lost their payment IDs.
-        if (kind != OutboxKind.CERTIFICATES || !recentSpends.isCopying()) {
-            replica.takeOverEntries();
-        }
+        replica.takeOverEntries();
         store.writeCheckpoint();
         store.loadSpilledRecords();
         rebuilder.repeatCopiesAfterDamage();

@@ -29,7 +29,7 @@ sealed interface OutboxLogEntry extends Encodable {
         }
     }
 
-    /** The record at {@code position} must not be processed. */
+    /** The record at {@code position} must not be processed. Only 0.4.0 wrote this. */
     record Discard(long position) implements OutboxLogEntry {
         @Override
         public void writeTo(ByteWriter writer) {

@@ -13,9 +13,9 @@ import org.signonce.runtime.rpc.Network;
  * @param route selects the queue that processes the record
  * @param timeBoundMillis the creator's upper bound on ledger time at the creation
  */
-record OutboxRecord(long incarnation, long sequence, int route, long timeBoundMillis, byte[] payload)
+public record OutboxRecord(long incarnation, long sequence, int route, long timeBoundMillis, byte[] payload)
         implements Encodable {
-    static OutboxRecord readFrom(ByteReader reader) {
+    public static OutboxRecord readFrom(ByteReader reader) {
         return new OutboxRecord(
                 reader.readLong(),
                 reader.readVarint(),

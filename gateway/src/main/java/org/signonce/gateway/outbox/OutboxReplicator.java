@@ -8,9 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import org.signonce.gateway.group.PaymentIdClaims;
 import org.signonce.protocol.codec.Empty;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
@@ -34,8 +32,6 @@ final class OutboxReplicator {
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-    /** After one peer has contradicted a claim, the other certificates of the record wait this long for the other peers. */
-    private static final long CONFLICT_WAIT_MILLIS = 100;
     /** A peer that was too slow for a record is not the first choice for this long. */
     private static final long DEMOTION_MILLIS = 1_000;
 
@@ -44,7 +40,6 @@ final class OutboxReplicator {
     private final Method<Heartbeat, Empty> heartbeatMethod;
     private final List<Peer> peers;
     private final int requiredSiteCount;
-    private boolean hasUncheckedClaims;
 
     private static final class Peer {
         final Endpoint endpoint;
@@ -77,10 +72,6 @@ final class OutboxReplicator {
         return peers.isEmpty() || countReachablePeers() > 0;
     }
 
-    boolean hasUncheckedClaims() {
-        return hasUncheckedClaims;
-    }
-
     /** Counts only the peers in other sites. */
     int countReachablePeers() {
         int count = 0;
@@ -104,10 +95,10 @@ final class OutboxReplicator {
 
     /**
      * Starts replicating {@code record} and returns the task to run when the local copy is durable. {@code callback}
-     * learns once whether enough copies became durable, or that a peer contradicts {@code claims}.
+     * learns once whether enough copies became durable.
      */
-    Runnable replicate(OutboxRecord record, PaymentIdClaims claims, Consumer<WriteResult> callback) {
-        Replication replication = new Replication(record, claims, callback);
+    Runnable replicate(OutboxRecord record, Consumer<Boolean> callback) {
+        Replication replication = new Replication(record, callback);
         replication.start();
         return () -> replication.finishWrite(LOCAL_SITE, true);
     }
@@ -133,19 +124,15 @@ final class OutboxReplicator {
     /** The copies of one record. */
     private final class Replication {
         private final OutboxRecord record;
-        private final PaymentIdClaims claims;
-        private final Consumer<WriteResult> callback;
+        private final Consumer<Boolean> callback;
         private final List<Peer> unaskedPeers = new ArrayList<>(peers);
         private Cancellable hedgeTimer = Cancellable.NONE;
         private int outstandingWriteCount = 1;
         private final BitSet durableSites = new BitSet();
-        private PaymentIdClaims conflicts = PaymentIdClaims.NONE;
-        private int conflictingPeerCount;
         private boolean isDecided;
 
-        Replication(OutboxRecord record, PaymentIdClaims claims, Consumer<WriteResult> callback) {
+        Replication(OutboxRecord record, Consumer<Boolean> callback) {
             this.record = record;
-            this.claims = claims;
             this.callback = callback;
         }
 
@@ -171,33 +158,11 @@ final class OutboxReplicator {
             } else {
                 sendToUnaskedPeers();
             }
-            if (durableSites.cardinality() >= requiredSiteCount || outstandingWriteCount == 0) {
-                decide();
-            }
-        }
-
-        /** The assignment of one peer is no majority, so another peer may still store the record. */
-        private void handleConflicts(Peer peer, PaymentIdClaims peerConflicts) {
-            conflicts = conflicts.concatenateWith(peerConflicts);
-            if (conflictingPeerCount++ == 0 && !isDecided) {
-                long roundTripMillis = peers.stream()
-                        .mapToLong(other -> other.roundTripMillis)
-                        .max()
-                        .orElseThrow();
-                hedgeTimer.cancel();
-                hedgeTimer =
-                        environment.schedule(Duration.ofMillis(roundTripMillis + CONFLICT_WAIT_MILLIS), this::decide);
-            }
-            finishWrite(peer.site, false);
-        }
-
-        private void decide() {
-            if (!isDecided) {
+            boolean hasEnoughCopies = durableSites.cardinality() >= requiredSiteCount;
+            if (hasEnoughCopies || outstandingWriteCount == 0) {
                 isDecided = true;
                 hedgeTimer.cancel();
-                boolean isDurable = durableSites.cardinality() >= requiredSiteCount;
-                callback.accept(new WriteResult(
-                        isDurable, isDurable ? PaymentIdClaims.NONE : conflicts, conflictingPeerCount < peers.size()));
+                callback.accept(hasEnoughCopies);
             }
         }
 
@@ -208,28 +173,6 @@ final class OutboxReplicator {
         private void send(Peer peer) {
             unaskedPeers.remove(peer);
             outstandingWriteCount++;
-            if (claims.isEmpty()) {
-                sendWithoutClaims(peer);
-                return;
-            }
-            ClaimingRecord request = new ClaimingRecord(record, claims);
-            environment.getNetwork().call(peer.endpoint, ClaimingRecord.REPLICATE, request, CALL_TIMEOUT, result -> {
-                if (result instanceof CallResult.Success<PaymentIdClaims>(PaymentIdClaims peerConflicts)
-                        && !peerConflicts.isEmpty()) {
-                    handleConflicts(peer, peerConflicts);
-                } else if (result instanceof CallResult.Failure<?> failure
-                        && failure.code() == ErrorCode.UNKNOWN_METHOD
-                        && conflicts.isEmpty()) {
-                    // The check is off until the peer is upgraded. The peer still gets the IDs in the background.
-                    hasUncheckedClaims = true;
-                    sendWithoutClaims(peer);
-                } else {
-                    finishWrite(peer.site, recordResult(peer, result));
-                }
-            });
-        }
-
-        private void sendWithoutClaims(Peer peer) {
             environment
                     .getNetwork()
                     .call(

@@ -60,9 +60,6 @@ final class OutboxStore {
     /** The records from {@code spillPosition} on that are not spilled, because they were indexed at once or discarded. */
     private final Set<Long> skippedPositions = new HashSet<>();
 
-    /** The spilled records that await {@link #commit} or {@link #discard}. The scan stops before them. */
-    private final Set<Long> undecidedPositions = new HashSet<>();
-
     /** The position of each payload that is being read, which no checkpoint may pass. */
     private final List<Long> readPositions = new ArrayList<>();
 
@@ -77,7 +74,6 @@ final class OutboxStore {
     private long finishedReadCount;
     private boolean isLoading;
     private int scanCount;
-    private long exportCount;
     private long cachedBytes;
     private long indexedBytes;
     private long checkpointPosition;
@@ -155,12 +151,11 @@ final class OutboxStore {
         addCopy(appendRecord(record, origin));
     }
 
-    /** Appends a new record of this process. If it {@code maySpill}, the caller must commit or discard the entry. */
+    /** Appends a new record of this process. */
     OutboxEntry appendOwn(OutboxRecord record, boolean maySpill) {
         OutboxEntry entry = appendRecord(record, OutboxEntry.Origin.CREATED);
         if (maySpill && getRecordCount() >= indexCapacity) {
             spillEntry(entry);
-            undecidedPositions.add(entry.position);
             return entry;
         }
         indexEntry(entry);
@@ -174,25 +169,6 @@ final class OutboxStore {
 
     boolean isIndexed(OutboxEntry entry) {
         return entriesByPosition.containsKey(entry.position);
-    }
-
-    /** Allows the scan to index {@code entry}, if it is spilled. */
-    void commit(OutboxEntry entry) {
-        undecidedPositions.remove(entry.position);
-    }
-
-    /** Removes an unprocessed entry, also from later recoveries. Returns false if it stays spilled instead. */
-    boolean discard(OutboxEntry entry) {
-        if (!undecidedPositions.remove(entry.position)) {
-            release(entry);
-        } else if (skippedPositions.size() < MAX_SPILL_EXCEPTIONS) {
-            skipPosition(entry.position);
-            decrementSpilledCount();
-        } else {
-            return false;
-        }
-        log.append(new OutboxLogEntry.Discard(entry.position).encode());
-        return true;
     }
 
     void release(OutboxEntry entry) {
@@ -299,7 +275,6 @@ final class OutboxStore {
             return;
         }
         scanLog(startPosition, scanned -> {
-            exportCount++;
             List<OutboxRecord> records = new ArrayList<>();
             for (RecordLog.Entry logged : scanned.entries()) {
                 if (isUnfinished(logged.position())
@@ -310,11 +285,6 @@ final class OutboxStore {
             long nextPosition = scanned.endPosition();
             callback.accept(new Page(records, nextPosition, nextPosition >= Math.max(endPosition, movedEndPosition)));
         });
-    }
-
-    /** Returns how many pages {@link #readUnfinishedRecords} has read. Each may include records that are discarded later. */
-    long getExportCount() {
-        return exportCount;
     }
 
     /** Returns true only if the record is in the log or finished. */
@@ -457,9 +427,7 @@ final class OutboxStore {
     }
 
     private boolean canLoadRecord() {
-        return spilledCount > 0
-                && entriesByPosition.size() < indexCapacity
-                && !undecidedPositions.contains(spillPosition);
+        return spilledCount > 0 && entriesByPosition.size() < indexCapacity;
     }
 
     private void loadRecord(RecordLog.Entry logged) {
@@ -481,7 +449,6 @@ final class OutboxStore {
     private void skipDamagedRecords(long nextPosition) {
         if (spillPosition < nextPosition && canLoadRecord()) {
             damageListener.accept(spillPosition);
-            undecidedPositions.removeIf(position -> position < nextPosition);
             spillPosition = nextPosition;
             endSpillIfLoaded();
         }

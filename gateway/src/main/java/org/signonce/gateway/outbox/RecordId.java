@@ -10,8 +10,8 @@ import org.signonce.protocol.codec.Encodable;
  * @param incarnation identifies the process that created the record
  * @param sequence increases with each record of one incarnation
  */
-record RecordId(long incarnation, long sequence) implements Encodable, Comparable<RecordId> {
-    static RecordId readFrom(ByteReader reader) {
+public record RecordId(long incarnation, long sequence) implements Encodable, Comparable<RecordId> {
+    public static RecordId readFrom(ByteReader reader) {
         return new RecordId(reader.readLong(), reader.readVarint());
     }
 

@@ -3,6 +3,7 @@ package org.signonce.gateway.payment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionResult;
@@ -16,9 +17,8 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
  * PaymentService} changes its state, and these are the legal transitions:
  *
  * <pre>
- * CHECKING_MERCHANT, the first state if the merchant is not known to have registered the reversal key, or if the
- * payment ID must be fetched from the ledger, to
- *     QUEUED    the ledger shows the key, and no other spend of the payment ID
+ * CHECKING_MERCHANT, the first state if the merchant is not known to have registered the reversal key, to
+ *     QUEUED    the ledger shows the key
  *     RESOLVING the ledger shows otherwise
  *     FINISHED  the ledger does not answer before the deadline
  *
@@ -27,15 +27,18 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
  *     RESOLVING a lock has expired when its batch starts
  *     FINISHED  there is no time bound when its batch starts, or too little time remains to start
  *
- * VOTING to
- *     STORING   it is certified in time, and is neither reversed nor a second spend for its payment ID
+ * VOTING, in which the payment ID's home is asked too, to
+ *     AWAITING_PAYMENT_ID it is certified before the home has answered
+ *     STORING   it is certified in time, is not reversed, and the home has decided for it
  *     EXPIRED   the deadline passes; the outcome is TIMED_OUT, or PENDING for a spend that cannot be reversed
  *     RESOLVING it is refused for a reason that the retry of an accepted payment can have
  *     FINISHED  it is refused otherwise, or its round ends after the deadline; a certificate is discarded
  *
+ * AWAITING_PAYMENT_ID to
+ *     any state that VOTING leads to, except that a missed deadline gives PENDING
+ *
  * STORING to
  *     EXPIRED   the deadline passes; the outcome is PENDING
- *     RESOLVING every peer has contradicted its payment ID, and no outbox holds the certificate
  *     FINISHED  the write has ended. The outcome can be ACCEPTED.
  *
  * RESOLVING to
@@ -55,6 +58,7 @@ final class PaymentAttempt implements CertificateRequest {
         CHECKING_MERCHANT,
         QUEUED,
         VOTING,
+        AWAITING_PAYMENT_ID,
         /** The certificate has entered the outbox, so the spend may be settled whatever the outcome. */
         STORING,
         RESOLVING,
@@ -66,8 +70,9 @@ final class PaymentAttempt implements CertificateRequest {
             return switch (this) {
                 case CHECKING_MERCHANT -> next == QUEUED || next == RESOLVING || next == FINISHED;
                 case QUEUED -> next == VOTING || next == RESOLVING || next == FINISHED;
-                case VOTING -> next == STORING || next == RESOLVING || next == EXPIRED || next == FINISHED;
-                case STORING -> next == RESOLVING || next == EXPIRED || next == FINISHED;
+                case VOTING -> next == AWAITING_PAYMENT_ID || AWAITING_PAYMENT_ID.canTransitionTo(next);
+                case AWAITING_PAYMENT_ID -> next == STORING || next == RESOLVING || next == EXPIRED || next == FINISHED;
+                case STORING -> next == EXPIRED || next == FINISHED;
                 case RESOLVING, EXPIRED -> next == FINISHED;
                 case FINISHED -> false;
             };
@@ -84,12 +89,13 @@ final class PaymentAttempt implements CertificateRequest {
     /** Set by the {@link PaymentQueue} while the attempt counts against its window. */
     boolean occupiesWindow;
 
-    /** Whether the attempt has looked its payment ID up on the ledger. It is queued only if that succeeds. */
-    boolean hasFetchedPaymentId;
+    /** The answer of the payment ID's home, or null before it. A spend that pays no merchant needs none. */
+    PaymentIdDecider.@Nullable Decision paymentIdDecision;
 
-    /** Whether the payment ID was unused in the group until this attempt assigned it. */
-    boolean isFirstAssignment;
+    /** The votes of an attempt that is AWAITING_PAYMENT_ID. */
+    CollectionResult.@Nullable Certified<PaymentAttempt> heldQuorum;
 
+    private Consumer<PaymentAttempt> validationListener = _ -> {};
     private final int extraVotes;
     private final List<PaymentListener> listeners = new ArrayList<>(1);
     private State state;
@@ -118,6 +124,13 @@ final class PaymentAttempt implements CertificateRequest {
     @Override
     public boolean isAbandoned() {
         return state == State.EXPIRED;
+    }
+
+    @Override
+    public void onValidated() {
+        if (state == State.VOTING) {
+            validationListener.accept(this);
+        }
     }
 
     /** Compares the signature and the proofs too, so that an invalid copy cannot decide a valid one. */
@@ -155,7 +168,7 @@ final class PaymentAttempt implements CertificateRequest {
 
     /** Returns the outcome if time runs out in the current state. */
     PaymentOutcome getTimeoutOutcome() {
-        return state == State.STORING || request.credential() == null
+        return state == State.STORING || state == State.AWAITING_PAYMENT_ID || request.credential() == null
                 ? PaymentOutcome.PENDING
                 : PaymentOutcome.TIMED_OUT;
     }
@@ -170,12 +183,22 @@ final class PaymentAttempt implements CertificateRequest {
         transitionTo(State.QUEUED);
     }
 
-    void transitionToVoting(long nowMillis) {
+    void transitionToVoting(long nowMillis, Consumer<PaymentAttempt> onValidated) {
         transitionTo(State.VOTING);
         votingStartMillis = nowMillis;
+        validationListener = onValidated;
+    }
+
+    void transitionToAwaitingPaymentId(CollectionResult.Certified<PaymentAttempt> quorum) {
+        transitionTo(State.AWAITING_PAYMENT_ID);
+        heldQuorum = quorum;
     }
 
     void transitionToStoring(Certificate quorumCertificate) {
+        if (getPayment().spend().isMerchantPayment() && paymentIdDecision != PaymentIdDecider.Decision.THIS_SPEND) {
+            throw new IllegalStateException("payment %s cannot be stored with paymentIdDecision=%s"
+                    .formatted(getPayment().id(), paymentIdDecision));
+        }
         transitionTo(State.STORING);
         certificate = quorumCertificate;
     }

@@ -9,13 +9,13 @@ import org.signonce.client.receiver.CollectionPurpose;
 import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.config.GatewayConfig;
-import org.signonce.gateway.group.EarlyReversals;
-import org.signonce.gateway.group.GroupStateSynchronizer;
 import org.signonce.gateway.group.MerchantRegistry;
-import org.signonce.gateway.group.PaymentIdChecker;
-import org.signonce.gateway.group.PaymentIdFetcher;
-import org.signonce.gateway.group.RecentSpends;
+import org.signonce.gateway.migration.EarlyReversals;
 import org.signonce.gateway.outbox.CertificateStore;
+import org.signonce.gateway.payment.PaymentIdDecider.Decision;
+import org.signonce.gateway.replication.GatewayRecovery;
+import org.signonce.gateway.replication.GroupStateSynchronizer;
+import org.signonce.gateway.reversal.RecentReversals;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
@@ -30,7 +30,7 @@ import org.signonce.runtime.Environment;
  * Accepts payments, independently of the transport. Used on the event loop.
  *
  * <p>A payment is authorized and admitted, joins a batch of its committee, gets its certificate from the {@link
- * Receiver}, and is accepted once the outbox holds that certificate on two gateways. A certificate that forms after the
+ * Receiver} while its payment ID's home decides, and is accepted once the outbox holds that certificate on two gateways. A certificate that forms after the
  * payment was refused or timed out is discarded. {@link PaymentAttempt} lists the states.
  */
 public final class PaymentService {
@@ -51,12 +51,12 @@ public final class PaymentService {
     private final AdmissionControl admission;
     private final Receiver receiver;
     private final CertificateStore certificates;
-    private final RecentSpends recentSpends;
+    private final RecentReversals recentReversals;
     private final EarlyReversals earlyReversals;
     private final MerchantRegistry merchants;
     private final GroupStateSynchronizer groupState;
-    private final PaymentIdFetcher paymentIds;
-    private final PaymentIdChecker paymentIdChecker;
+    private final PaymentIdDecider paymentIds;
+    private final GatewayRecovery recovery;
     private final RetryResolver retries;
     private final PaymentMetrics metrics;
     private final RecentConflicts conflicts = new RecentConflicts();
@@ -81,12 +81,12 @@ public final class PaymentService {
             AdmissionControl admission,
             Receiver receiver,
             CertificateStore certificates,
-            RecentSpends recentSpends,
+            RecentReversals recentReversals,
             EarlyReversals earlyReversals,
             MerchantRegistry merchants,
             GroupStateSynchronizer groupState,
-            PaymentIdFetcher paymentIds,
-            PaymentIdChecker paymentIdChecker,
+            PaymentIdDecider paymentIds,
+            GatewayRecovery recovery,
             RetryResolver retries) {
         this.environment = environment;
         this.config = config;
@@ -94,12 +94,12 @@ public final class PaymentService {
         this.admission = admission;
         this.receiver = receiver;
         this.certificates = certificates;
-        this.recentSpends = recentSpends;
+        this.recentReversals = recentReversals;
         this.earlyReversals = earlyReversals;
         this.merchants = merchants;
         this.groupState = groupState;
         this.paymentIds = paymentIds;
-        this.paymentIdChecker = paymentIdChecker;
+        this.recovery = recovery;
         this.retries = retries;
         this.metrics = new PaymentMetrics(environment.getMetrics());
     }
@@ -130,7 +130,7 @@ public final class PaymentService {
                                 code -> deliver.accept(PaymentOutcome.ofRefusal(code)));
             } else if (authorization instanceof Validation.Valid
                     && !earlyReversals.containsSpend(spend)
-                    && !recentSpends.hasReversalReceipt(spend)
+                    && !recentReversals.hasReceipt(spend)
                     && retries.needsResolution(request, refusal)) {
                 boolean isProven = refusal == RefusalCode.INSUFFICIENT_VOTES
                         && receiver.exceedsCommitteeSize(spend, request.extraVotes());
@@ -143,11 +143,7 @@ public final class PaymentService {
 
     /** Returns false while every new payment is refused as unavailable. */
     public boolean isAdmitting() {
-        return !isStopping
-                && groupState.isSynchronized()
-                && earlyReversals.isLoaded()
-                && recentSpends.isLoaded()
-                && certificates.isWritable();
+        return !isStopping && recovery.mayAcceptPayments() && certificates.isWritable();
     }
 
     /** Returns the share of their taps that terminals should take now. */
@@ -162,7 +158,7 @@ public final class PaymentService {
 
     private Validation admitRequest(
             PaymentOrigin origin, PaymentRequest request, PaymentListener listener, long nowMillis) {
-        if (recentSpends.isReversed(request.payment().spend())
+        if (recentReversals.isReversed(request.payment().spend())
                 || earlyReversals.containsSpend(request.payment().spend())) {
             return Validation.ofRefusal(RefusalCode.REVERSED);
         }
@@ -187,7 +183,7 @@ public final class PaymentService {
     private Validation startAttempt(
             PaymentOrigin origin, PaymentRequest request, PaymentListener listener, long nowMillis) {
         Spend spend = request.payment().spend();
-        if (!isAdmitting()) {
+        if (!isAdmitting() || !groupState.mayAcceptPayments(spend.committeeId())) {
             return Validation.ofRefusal(RefusalCode.UNAVAILABLE);
         }
         int extraVotes = getExtraVotes(request);
@@ -199,22 +195,16 @@ public final class PaymentService {
         if (committee instanceof Validation.Refused refused) {
             return refused;
         }
-        if (recentSpends.isPaymentIdTaken(spend)) {
-            return Validation.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
-        }
         AdmissionControl.Permit permit = admission.tryAdmit(request, origin, nowMillis);
         if (permit == null) {
             return Validation.ofRefusal(RefusalCode.OVERLOADED);
         }
         long deadlineMillis = getDeadlineMillis(request, origin.getArrivalMillis());
         boolean isMerchantKnown = credential == null || merchants.isRegistered(credential.merchant(), nowMillis);
-        PaymentAttempt attempt = new PaymentAttempt(
-                permit, extraVotes, deadlineMillis, isMerchantKnown && !paymentIds.needsFetch(spend));
+        PaymentAttempt attempt = new PaymentAttempt(permit, extraVotes, deadlineMillis, isMerchantKnown);
         attempt.tryAddListener(listener);
         attempts.add(attempt);
-        if (isMerchantKnown && paymentIds.needsFetch(spend)) {
-            queueAfterPaymentIdCheck(attempt, nowMillis);
-        } else if (isMerchantKnown) {
+        if (isMerchantKnown) {
             admission.queueAttempt(attempt, queueListener);
         } else {
             merchants.fetchRegistration(
@@ -241,30 +231,13 @@ public final class PaymentService {
     private void handleRegistration(PaymentAttempt attempt, MerchantRegistry.Registration registration) {
         long nowMillis = environment.getMonotonicMillis();
         switch (registration) {
-            case REGISTERED -> queueAfterPaymentIdCheck(attempt, nowMillis);
+            case REGISTERED -> {
+                attempt.transitionToQueued();
+                admission.queueAttempt(attempt, queueListener);
+            }
             case UNREGISTERED ->
                 finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED), nowMillis);
             case UNKNOWN -> finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.UNAVAILABLE), nowMillis);
-        }
-    }
-
-    private void queueAfterPaymentIdCheck(PaymentAttempt attempt, long nowMillis) {
-        Spend spend = attempt.getPayment().spend();
-        Consumer<Boolean> onFetched = isFetched -> {
-            if (isFetched && !recentSpends.isPaymentIdTaken(spend)) {
-                attempt.transitionToQueued();
-                admission.queueAttempt(attempt, queueListener);
-            } else {
-                RefusalCode refusal = isFetched ? RefusalCode.WRONG_PAYMENT_ID : RefusalCode.UNAVAILABLE;
-                finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), environment.getMonotonicMillis());
-            }
-        };
-        if (paymentIds.needsFetch(spend)) {
-            attempt.hasFetchedPaymentId = true;
-            paymentIds.fetchPaymentId(
-                    spend, Duration.ofMillis(Math.max(0, attempt.deadlineMillis - nowMillis)), onFetched);
-        } else {
-            onFetched.accept(true);
         }
     }
 
@@ -274,13 +247,14 @@ public final class PaymentService {
         long nowMillis = environment.getMonotonicMillis();
         long latestDeadlineMillis = nowMillis;
         Receiver.TimeCheck timeCheck = createTimeCheck();
+        Consumer<PaymentAttempt> onValidated = running::requestPaymentId;
         List<PaymentAttempt> batch = new ArrayList<>(admitted.size());
         for (PaymentAttempt attempt : admitted) {
             if (timeCheck.validatePayment(attempt.getPayment()) instanceof Validation.Refused(RefusalCode refusal)) {
                 finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), nowMillis);
                 running.finishAttempts(List.of(attempt));
             } else {
-                attempt.transitionToVoting(nowMillis);
+                attempt.transitionToVoting(nowMillis, onValidated);
                 batch.add(attempt);
                 latestDeadlineMillis = Math.max(latestDeadlineMillis, attempt.deadlineMillis);
             }
@@ -291,7 +265,7 @@ public final class PaymentService {
                     batch,
                     CollectionPurpose.ACCEPTANCE,
                     Duration.ofMillis(latestDeadlineMillis - nowMillis),
-                    decided -> running.paymentIdCheck.awaitAnswers(() -> storeCertified(decided, running)));
+                    decided -> storeCertified(decided, running));
         }
     }
 
@@ -299,34 +273,40 @@ public final class PaymentService {
         long nowMillis = environment.getMonotonicMillis();
         Receiver.TimeCheck timeCheck = createTimeCheck();
         List<CollectionResult.Certified<PaymentAttempt>> certified = new ArrayList<>(decided.size());
+        List<PaymentAttempt> finished = new ArrayList<>();
         for (CollectionResult<PaymentAttempt> result : decided) {
             PaymentAttempt attempt = result.request();
-            boolean isLate = attempt.getOutcome() != null || nowMillis >= attempt.deadlineMillis;
-            switch (result) {
-                case CollectionResult.Refused<PaymentAttempt> refused -> {
-                    attempt.voteRefusal = refused;
-                    finishAttempt(
-                            attempt,
-                            isLate ? attempt.getTimeoutOutcome() : PaymentOutcome.ofRefusal(refused.code()),
-                            nowMillis);
-                }
-                case CollectionResult.Certified<PaymentAttempt> _
-                when isLate -> finishAttempt(attempt, attempt.getTimeoutOutcome(), nowMillis);
-                case CollectionResult.Certified<PaymentAttempt> _
-                when running.paymentIdCheck.isContradicted(attempt.getPayment().spend()) ->
-                    finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID), nowMillis);
-                case CollectionResult.Certified<PaymentAttempt> quorum -> {
-                    if (tryBeginStoring(attempt, quorum.certificate(), timeCheck, nowMillis)) {
-                        certified.add(quorum);
+            if (attempt.getOutcome() != null || nowMillis >= attempt.deadlineMillis) {
+                finishAttempt(attempt, attempt.getTimeoutOutcome(), nowMillis);
+            } else if (attempt.paymentIdDecision == Decision.OTHER_SPEND) {
+                finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID), nowMillis);
+            } else {
+                switch (result) {
+                    case CollectionResult.Refused<PaymentAttempt> refused -> {
+                        attempt.voteRefusal = refused;
+                        finishAttempt(attempt, PaymentOutcome.ofRefusal(refused.code()), nowMillis);
+                    }
+                    case CollectionResult.Certified<PaymentAttempt> quorum
+                    when attempt.paymentIdDecision == null
+                            && attempt.getPayment().spend().isMerchantPayment() -> {
+                        attempt.transitionToAwaitingPaymentId(quorum);
+                        continue;
+                    }
+                    case CollectionResult.Certified<PaymentAttempt> _
+                    when attempt.paymentIdDecision == Decision.UNDECIDED ->
+                        finishAttempt(attempt, PaymentOutcome.PENDING, nowMillis);
+                    case CollectionResult.Certified<PaymentAttempt> quorum -> {
+                        if (tryBeginStoring(attempt, quorum.certificate(), timeCheck, nowMillis)) {
+                            certified.add(quorum);
+                            continue;
+                        }
                     }
                 }
             }
+            finished.add(attempt);
         }
-        running.finishAttempts(decided.stream()
-                .map(CollectionResult::request)
-                .filter(attempt -> !attempt.hasCertificate())
-                .toList());
-        certificates.storeCertificates(certified, _ -> true, (stored, result) -> {
+        running.finishAttempts(finished);
+        certificates.storeCertificates(certified, (stored, result) -> {
             acceptStored(stored, result);
             running.finishAttempts(stored);
         });
@@ -336,17 +316,9 @@ public final class PaymentService {
     private boolean tryBeginStoring(
             PaymentAttempt attempt, Certificate certificate, Receiver.TimeCheck timeCheck, long nowMillis) {
         Spend spend = attempt.getPayment().spend();
-        Validation validation = recentSpends.isReversed(spend)
+        Validation validation = recentReversals.isReversed(spend)
                 ? Validation.ofRefusal(RefusalCode.REVERSED)
                 : timeCheck.validatePayment(attempt.getPayment());
-        if (validation instanceof Validation.Valid) {
-            validation = Validation.require(
-                    attempt.hasFetchedPaymentId || !paymentIds.needsFetch(spend), RefusalCode.UNAVAILABLE);
-        }
-        if (validation instanceof Validation.Valid) {
-            attempt.isFirstAssignment = recentSpends.isPaymentIdUnused(spend);
-            validation = Validation.require(recentSpends.tryAssignPaymentId(spend), RefusalCode.WRONG_PAYMENT_ID);
-        }
         if (validation instanceof Validation.Refused(RefusalCode refusal)) {
             finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), nowMillis);
             return false;
@@ -361,16 +333,9 @@ public final class PaymentService {
         long nowMillis = environment.getMonotonicMillis();
         Receiver.TimeCheck timeCheck = createTimeCheck();
         for (PaymentAttempt attempt : stored) {
-            if (result == CertificateStore.Result.DURABLE
-                    && attempt.isFirstAssignment
-                    && !certificates.hasUncheckedClaims()) {
-                recentSpends.confirmAssignment(attempt.getPayment().spend());
-            }
             PaymentOutcome outcome = PaymentOutcome.PENDING;
-            if (result == CertificateStore.Result.DISCARDED) {
-                outcome = PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
-            } else if (result == CertificateStore.Result.DURABLE
-                    && !recentSpends.isReversed(attempt.getPayment().spend())
+            if (result == CertificateStore.Result.DURABLE
+                    && !recentReversals.isReversed(attempt.getPayment().spend())
                     && receiver.checkFloors(attempt.getPayment().spend()) instanceof Validation.Valid
                     && timeCheck.validatePayment(attempt.getPayment()) instanceof Validation.Valid) {
                 outcome = attempt.getAcceptedOutcome();
@@ -387,7 +352,7 @@ public final class PaymentService {
             attempt.transitionToFinished(outcome);
         } else if (refusal != null
                 && !(refusal == RefusalCode.REVERSED
-                        && recentSpends.hasReversalReceipt(attempt.getPayment().spend()))
+                        && recentReversals.hasReceipt(attempt.getPayment().spend()))
                 && retries.needsResolution(attempt.request, refusal)) {
             attempt.transitionToResolving(nowMillis);
             boolean isProven = attempt.voteRefusal != null && attempt.voteRefusal.isProven();
@@ -410,7 +375,10 @@ public final class PaymentService {
     private void deliverOutcome(PaymentAttempt attempt, long nowMillis) {
         PaymentOutcome outcome = Objects.requireNonNull(attempt.getOutcome());
         metrics.countOutcome(outcome);
-        admission.recordOutcome(attempt.permit, outcome, nowMillis);
+        // A home without a majority fails its payments at any load, so they are no reason to take fewer.
+        if (attempt.paymentIdDecision != Decision.UNDECIDED) {
+            admission.recordOutcome(attempt.permit, outcome, nowMillis);
+        }
         if (outcome.code() == RefusalCode.CONFLICT
                 && (attempt.voteRefusal == null || !attempt.voteRefusal.isReleased())) {
             conflicts.addSpend(attempt.request.payment().spend());
@@ -433,20 +401,41 @@ public final class PaymentService {
     /** Tracks the attempts of one batch to their end, with one timer for all deadlines. */
     private final class RunningBatch {
         private final PaymentQueue.Batch batch;
-        private final PaymentIdChecker.Check paymentIdCheck;
+
+        /** The held quorums whose payment IDs were decided in this turn of the event loop. They share one bundle. */
+        private final List<CollectionResult<PaymentAttempt>> releasedQuorums = new ArrayList<>();
+
         private Cancellable timer = Cancellable.NONE;
 
         RunningBatch(PaymentQueue.Batch batch) {
             this.batch = batch;
-            this.paymentIdCheck = paymentIdChecker.startCheck(
-                    batch.attempts.stream().map(attempt -> attempt.getPayment().spend()));
+        }
+
+        /** Runs after the validation, so that a forged spend takes no payment ID. */
+        void requestPaymentId(PaymentAttempt attempt) {
+            Spend spend = attempt.getPayment().spend();
+            if (spend.isMerchantPayment()) {
+                paymentIds.decidePaymentId(spend, attempt.deadlineMillis, decision -> {
+                    attempt.paymentIdDecision = decision;
+                    if (attempt.heldQuorum != null
+                            && releasedQuorums.add(attempt.heldQuorum)
+                            && releasedQuorums.size() == 1) {
+                        environment.execute(this::storeReleasedQuorums);
+                    }
+                });
+            }
+        }
+
+        private void storeReleasedQuorums() {
+            List<CollectionResult<PaymentAttempt>> released = List.copyOf(releasedQuorums);
+            releasedQuorums.clear();
+            storeCertified(released, this);
         }
 
         void finishAttempts(List<PaymentAttempt> finished) {
             batch.finishAttempts(finished);
             if (batch.isFinished()) {
                 timer.cancel();
-                paymentIdCheck.close();
             }
         }
 

@@ -57,7 +57,6 @@ public final class RetryResolver {
     /** A wallet that asks for the certificate of its transfer takes a refusal as advice, and follows the ledger itself. */
     boolean needsResolution(PaymentRequest request, RefusalCode refusal) {
         return refusal == RefusalCode.REVERSED
-                || refusal == RefusalCode.WRONG_PAYMENT_ID
                 || (STATE_REFUSALS.contains(refusal)
                         && (request.credential() != null || !request.includeCertificate()));
     }
@@ -118,11 +117,7 @@ public final class RetryResolver {
                 return;
             }
             timer = environment.schedule(Duration.ofMillis(waitMillis), () -> finish(defaultOutcome));
-            if (defaultOutcome.reason() == RefusalCode.WRONG_PAYMENT_ID) {
-                requirePaymentId(() -> queue.queueLookup(this));
-            } else {
-                queue.queueLookup(this);
-            }
+            queue.queueLookup(this);
         }
 
         void applyVerdict(SpendVerdict verdict) {

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.group.MerchantRegistry;
-import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.FairShareLimiter;
@@ -54,7 +53,7 @@ public final class ReversalService {
             Receiver receiver,
             AdmissionControl admission,
             ReservedShare reservedShare,
-            RecentSpends recentSpends,
+            RecentReversals recentReversals,
             MerchantRegistry merchants,
             ReleaseService releases) {}
 

@@ -121,7 +121,7 @@ final class ReversalSubmitter {
     private void submitOperations(Map<Item, SignedOperation> operations, Runnable onDecided) {
         List<Item> items = List.copyOf(operations.keySet());
         // The ledger may apply a reversal whose receipt is lost, so it counts from its submission.
-        dependencies.recentSpends().addReversals(listSpends(items));
+        dependencies.recentReversals().addSubmitted(listSpends(items));
         dependencies.ledger().submitOperations(List.copyOf(operations.values()), result -> {
             List<SettlementOutcome> outcomes =
                     LedgerOutcomes.translateResult(result, items.size(), ReversalSubmitter::translateDecision);
@@ -136,8 +136,8 @@ final class ReversalSubmitter {
                 }
             }
             dependencies
-                    .recentSpends()
-                    .addReversalReceipts(listSpends(items.stream()
+                    .recentReversals()
+                    .addReceipts(listSpends(items.stream()
                             .filter(item -> item.outcome.isReversed())
                             .toList()));
             onDecided.run();

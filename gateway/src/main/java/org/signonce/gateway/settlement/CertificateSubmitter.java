@@ -1,7 +1,6 @@
 package org.signonce.gateway.settlement;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -10,16 +9,16 @@ import java.util.Optional;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.client.receiver.Receiver;
-import org.signonce.gateway.group.RecentSpends;
 import org.signonce.gateway.outbox.Outbox;
 import org.signonce.gateway.outbox.OutboxEntry;
-import org.signonce.protocol.Certificate;
+import org.signonce.gateway.replication.ClaimElection;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -38,14 +37,12 @@ public final class CertificateSubmitter implements Outbox.Processor {
 
     private final Environment environment;
     private final NetworkId networkId;
-    private final RecentSpends recentSpends;
+    private final ClaimElection claimElection;
+    private final Counter claimCounter;
     private final Outbox outbox;
     private final LedgerTimeBound timeBound;
     private final List<PartitionSubmitter> submitters = new ArrayList<>();
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
-
-    /** Read one at a time, because a takeover may bring any number. */
-    private final ArrayDeque<OutboxEntry> uncheckedEntries = new ArrayDeque<>();
 
     /** {@code ledger} must make one attempt per call. */
     public CertificateSubmitter(
@@ -55,14 +52,14 @@ public final class CertificateSubmitter implements Outbox.Processor {
             Receiver receiver,
             LedgerClient ledger,
             Outbox outbox,
-            RecentSpends recentSpends) {
+            ClaimElection claimElection) {
         this.networkId = directory.parameters().networkId();
-        this.recentSpends = recentSpends;
+        this.claimElection = claimElection;
         this.environment = environment;
         this.outbox = outbox;
         this.timeBound = receiver.getTimeBound();
         // An alert on the increase of a counter misses the first claim unless the series starts at zero.
-        decisionCounters.put(Outcome.CLAIMED, createDecisionCounter(Outcome.CLAIMED));
+        this.claimCounter = createDecisionCounter(Outcome.CLAIMED);
         for (int partition = 0; partition < directory.ledgerPartitions().size(); partition++) {
             RelayFinder relays = new RelayFinder(environment, directory, receiver, self, partition);
             BundleRouter router = new BundleRouter(environment, directory.parameters(), ledger, relays, partition);
@@ -73,42 +70,7 @@ public final class CertificateSubmitter implements Outbox.Processor {
 
     @Override
     public void processEntry(OutboxEntry entry) {
-        if (entry.isRecovered() && recentSpends.hasOverruledSpends()) {
-            uncheckedEntries.addLast(entry);
-            if (uncheckedEntries.size() == 1) {
-                checkFirstEntry();
-            }
-        } else {
-            submitters.get(entry.getRoute()).addEntry(entry);
-        }
-    }
-
-    private void checkFirstEntry() {
-        OutboxEntry entry = uncheckedEntries.getFirst();
-        Runnable onChecked = () -> {
-            uncheckedEntries.removeFirst();
-            if (!uncheckedEntries.isEmpty()) {
-                checkFirstEntry();
-            }
-        };
-        outbox.readPayload(
-                entry,
-                bundle -> {
-                    removeOverruledSpends(entry, bundle);
-                    onChecked.run();
-                },
-                onChecked);
-    }
-
-    /** A crash can leave a record in the log that no peer has confirmed, and so a spend that was never accepted. */
-    private void removeOverruledSpends(OutboxEntry entry, byte[] bundle) {
-        List<Certificate> certificates = new ArrayList<>(
-                CertificateBundle.CODEC.decode(networkId, bundle).certificates());
-        if (certificates.removeIf(certificate -> recentSpends.isOverruled(certificate.spend()))) {
-            outbox.replaceEntry(entry, new CertificateBundle(certificates).encode());
-        } else {
-            submitters.get(entry.getRoute()).addEntry(entry);
-        }
+        submitters.get(entry.getRoute()).addEntry(entry);
     }
 
     @Override
@@ -176,18 +138,21 @@ public final class CertificateSubmitter implements Outbox.Processor {
     /** A hedged payment or a takeover brings several receipts for one certificate. A claim counts once all the same. */
     private void countDecisions(int partition, byte[] bundle, List<Decision> decisions) {
         List<SignedSpend> spends = null;
+        List<Hash> claimIds = new ArrayList<>();
         int refusedCount = 0;
         for (int index = 0; index < decisions.size(); index++) {
             Decision decision = decisions.get(index);
-            Counter counter = decisionCounters.computeIfAbsent(decision.outcome(), this::createDecisionCounter);
             if (decision.outcome() == Outcome.CLAIMED) {
                 spends = spends == null ? CertificateBundle.readSpends(new ByteReader(networkId, bundle)) : spends;
-                recentSpends.announceClaim(spends.get(index).id(), counter::increment);
+                claimIds.add(spends.get(index).id());
             } else {
-                counter.increment();
+                decisionCounters
+                        .computeIfAbsent(decision.outcome(), this::createDecisionCounter)
+                        .increment();
             }
             refusedCount += decision.outcome().isRefusal() ? 1 : 0;
         }
+        claimElection.announceClaims(claimIds, claimCounter::increment);
         if (refusedCount > 0) {
             LOGGER.error(
                     "ledger partition {} refused {} certificates of bundle {}",

@@ -16,9 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.config.GatewayConfig;
-import org.signonce.gateway.group.GroupMembership;
-import org.signonce.gateway.group.PaymentIdClaims;
-import org.signonce.gateway.group.RecentSpends;
+import org.signonce.gateway.replication.GroupMembership;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
@@ -49,7 +47,6 @@ class OutboxSpillTest {
         final List<OutboxEntry> entries = new ArrayList<>();
         Environment environment;
         Outbox outbox;
-        RecentSpends recentSpends;
         boolean isCutOff;
 
         Member(int index) {
@@ -67,17 +64,14 @@ class OutboxSpillTest {
             entries.clear();
             var membership = new GroupMembership(
                     members.stream().map(member -> member.machine.getEndpoint()).toList(), members.indexOf(this));
-            recentSpends = new RecentSpends(environment, networkId, membership, 1);
-            recentSpends.start();
             outbox = new Outbox(
                     environment,
                     networkId,
                     GatewayConfig.DEFAULTS,
                     OutboxKind.CERTIFICATES,
                     membership.numberPeerSites(List.of()),
-                    recentSpends,
                     INDEX_CAPACITY);
-            outbox.start(this);
+            outbox.start(this, Set.of());
             submitEntries();
         }
 
@@ -151,25 +145,6 @@ class OutboxSpillTest {
         assertThat(new HashSet<>(processedNumbers)).isEqualTo(durableNumbers);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void spilledRecordWithAContradictedClaimIsNeverProcessed(boolean restarts) {
-        startGroup(4);
-        appendRecords(10 * INDEX_CAPACITY, 2);
-        appendRecord(members.get(0), new PaymentIdClaims(new long[] {1, 3}));
-        appendRecords(10, 2);
-        int discardedNumber = nextNumber;
-        appendRecord(members.get(2), new PaymentIdClaims(new long[] {1, 5}));
-        appendRecords(10, 2);
-
-        if (restarts) {
-            members.forEach(member -> member.restart(false));
-        }
-
-        assertDrained();
-        assertThat(processedNumbers).doesNotContain(discardedNumber);
-    }
-
     @Test
     void refusesBeforeTheDiskIsFullAndResumesAfterTheDrain() {
         startGroup(5);
@@ -195,7 +170,7 @@ class OutboxSpillTest {
         for (int step = 0; step < 30; step++) {
             isLedgerUp = random.nextInt(3) == 0;
             appendRecords(random.nextInt(200), 1 + random.nextInt(10));
-            members.forEach(member -> appendRecord(member, PaymentIdClaims.NONE));
+            members.forEach(member -> appendRecord(member));
             members.get(random.nextInt(3)).restart(random.nextBoolean());
             awaitRebuilt();
         }
@@ -319,19 +294,18 @@ class OutboxSpillTest {
 
     private void appendRecords(int recordCount, int intervalMillis) {
         for (int index = 0; index < recordCount; index++) {
-            appendRecord(members.get(index % 3), PaymentIdClaims.NONE);
+            appendRecord(members.get(index % 3));
             simulation.runFor(Duration.ofMillis(intervalMillis));
         }
         simulation.runFor(Duration.ofMillis(100));
     }
 
-    private void appendRecord(Member member, PaymentIdClaims claims) {
+    private void appendRecord(Member member) {
         int number = nextNumber++;
         if (member.outbox.isWritable()) {
-            member.recentSpends.assignPaymentIds(claims);
             member.outbox.append(
-                    0, 0, ByteBuffer.allocate(PAYLOAD_BYTES).putInt(number).array(), claims, result -> {
-                        if (result.isDurable()) {
+                    0, 0, ByteBuffer.allocate(PAYLOAD_BYTES).putInt(number).array(), isDurable -> {
+                        if (isDurable) {
                             durableNumbers.add(number);
                         }
                     });

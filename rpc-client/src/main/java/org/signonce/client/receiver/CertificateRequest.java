@@ -16,6 +16,9 @@ public interface CertificateRequest {
         return false;
     }
 
+    /** Runs once if the lock proofs and the owner's signature are valid, as the votes are requested. */
+    default void onValidated() {}
+
     /** Runs once, when as many operators as the threshold have voted or given a refusal that is not retryable. */
     default void onQuorumAnswered() {}
 }

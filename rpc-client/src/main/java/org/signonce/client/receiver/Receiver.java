@@ -307,6 +307,7 @@ public final class Receiver {
         } else if (!requests.valid.isEmpty()) {
             VoteRound.CommitteeState state = statesByCommitteeId.computeIfAbsent(
                     committeeId, _ -> new VoteRound.CommitteeState(committee, roundContext.options()));
+            requests.valid.forEach(CertificateRequest::onValidated);
             new VoteRound<>(roundContext, state, purpose, requests.valid, requests.batch, callTimeout, listener)
                     .start();
         }

@@ -135,23 +135,21 @@ final class DirectTerminal implements PointOfSale {
         });
     }
 
-    /** Once a payment is accepted, sends another spend for its invoice to the same group. Both are then reversed. */
+    /** Once a payment is accepted, sends another spend for its invoice to any gateway. Both are then reversed. */
     void payInvoiceTwice(CheaterWallet wallet) {
         Invoice invoice = createInvoice(1);
         Supplier<Payment> signPayment =
                 () -> wallet.signPayment(List.of(wallet.allocateCoins(wallet.getLastingLock(), 1)), invoice);
-        List<Endpoint> group =
-                testbed.drawElement(testbed.directory.gatewayGroups()).members();
         Payment first = signPayment.get();
         openTapCount++;
-        submitPayment(testbed.drawElement(group), first, firstOutcome -> {
+        submitPayment(drawGateway(), first, firstOutcome -> {
             reversePayment(first, _ -> {});
             if (!firstOutcome.isAccepted()) {
                 openTapCount--;
                 return;
             }
             Payment second = signPayment.get();
-            submitPayment(testbed.drawElement(group), second, outcome -> {
+            submitPayment(drawGateway(), second, outcome -> {
                 testbed.counters.increment("reused_payment_id", outcome.status());
                 testbed.require(
                         !outcome.isAccepted(),

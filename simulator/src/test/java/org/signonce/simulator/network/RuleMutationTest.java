@@ -12,7 +12,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.signonce.gateway.group.PaymentIdClaims;
+import org.signonce.gateway.replication.HomeMethods;
+import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
@@ -46,7 +47,6 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Handler;
-import org.signonce.simulator.fuzz.DecoderCatalog;
 import org.signonce.simulator.guarantor.Decorators;
 
 /** Shows that the monitor of each rule can fail: with a defect in the nodes' network, some seed violates that rule. */
@@ -97,7 +97,7 @@ class RuleMutationTest {
             case FINAL_REVERSAL -> new Mutant(HONEST, RuleMutationTest::voteWithoutMarking);
             case VOIDED_SPEND_LIST -> new Mutant(HONEST, RuleMutationTest::keepReturnedSpendsListed);
             case ACCEPTED_RETRY -> new Mutant(HONEST, RuleMutationTest::nameAnotherSpendForARetry);
-            case UNIQUE_PAYMENT_ID -> new Mutant(HONEST, RuleMutationTest::acknowledgeWithoutThePaymentIdCheck);
+            case UNIQUE_PAYMENT_ID -> new Mutant(HONEST, RuleMutationTest::decideForEverySpend);
             case PARTIAL_PAYMENT -> new Mutant(EQUIVOCATING, testbed -> withholdLockPayments(testbed, Outcome.CLAIMED));
             case CLAIM_RANK -> new Mutant(EQUIVOCATING, RuleMutationTest::hideAcquirerIdentity);
             case STORED_CONVICTIONS -> new Mutant(EQUIVOCATING, RuleMutationTest::hideConvictions);
@@ -236,13 +236,13 @@ class RuleMutationTest {
         });
     }
 
-    @SuppressWarnings("unchecked")
-    private static void acknowledgeWithoutThePaymentIdCheck(Testbed testbed) {
-        Method<?, ?> replicate = DecoderCatalog.findMethods().stream()
-                .filter(method -> method.name().equals("gateway.replicate_payments"))
-                .findFirst()
-                .orElseThrow();
-        rewriteResponses(testbed, (Method<?, PaymentIdClaims>) replicate, _ -> PaymentIdClaims.NONE);
+    private static void decideForEverySpend(Testbed testbed) {
+        wrapHandler(
+                testbed,
+                HomeMethods.DECIDE,
+                _ -> (_, request, responder) ->
+                        responder.respond(new HomeMethods.DecisionReply(request.layout(), request.entries())));
+        rewriteResponses(testbed, HomeMethods.AGREE, _ -> PaymentIdEntries.NONE);
     }
 
     private static void hideAcquirerIdentity(Testbed testbed) {

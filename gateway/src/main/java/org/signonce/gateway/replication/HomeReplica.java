@@ -1,0 +1,270 @@
+package org.signonce.gateway.replication;
+
+import static org.signonce.gateway.replication.MemberStatus.NO_HOLDER;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.signonce.gateway.replication.HomeMethods.CopyPurpose;
+import org.signonce.gateway.replication.HomeMethods.CopyReply;
+import org.signonce.gateway.replication.HomeMethods.CopyRequest;
+import org.signonce.gateway.store.JournalPage;
+import org.signonce.gateway.store.PaymentIdStore;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+
+/**
+ * Keeps a member's table in step with those of its peers, and says with which of them it may decide. See journal/payment-id-homes.md.
+ *
+ * <p><b>Recovery.</b> An old disk looks like a good one, so every start passes through these states:
+ *
+ * <pre>
+ * COPYING to SYNCING   it has merged the tables of both peers, or that of a peer that holds its promise
+ * SYNCING to READY     the result is fsynced
+ * </pre>
+ *
+ * <b>Hand-over.</b> When two members both miss the third, each binds itself to the other, its <em>holder</em>: it sends its table, and
+ * promises to decide only with the holder. The holder's table then has all decisions of the bound member, which can therefore restart without
+ * the third, and stays bound. When the third returns, the holder first forgets the promise, and then the member unbinds itself.
+ */
+final class HomeReplica {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** A peer is missing after this silence. */
+    private static final long SILENCE_MILLIS = 1_000;
+
+    /** Applies instead once a call to the peer has failed. */
+    private static final long SILENCE_AFTER_FAILURE_MILLIS = 250;
+
+    private enum State {
+        COPYING,
+        SYNCING,
+        READY
+    }
+
+    private final Environment environment;
+    private final GroupMembership membership;
+    private final PaymentIdStore store;
+    private final PeerTransport transport;
+    private final List<Peer> peers;
+    private State state = State.COPYING;
+    private int holder = NO_HOLDER;
+
+    /** Grows with each promise, so that the release of an earlier one has no effect. */
+    private long bindingNumber;
+
+    private int decidedSeal;
+    private long lastPollMillis;
+    private long runningMillisAtLastPoll;
+
+    private final class Peer {
+        final int member;
+        boolean isCallInFlight;
+        boolean isCopied;
+
+        /** Whether this process holds the peer's promise. */
+        boolean hasPromised;
+
+        /** Grows with each event that cancels a promise of the peer that is in flight. */
+        long cancellationCount;
+
+        long missingFromMillis = Long.MIN_VALUE;
+        boolean hasCallFailed;
+
+        @Nullable
+        CopyReply lastReply;
+
+        Peer(int member) {
+            this.member = member;
+        }
+
+        void recordContact() {
+            missingFromMillis = getRunningMillis() + SILENCE_AFTER_FAILURE_MILLIS;
+        }
+
+        boolean isMissing() {
+            long extraMillis = hasCallFailed ? 0 : SILENCE_MILLIS - SILENCE_AFTER_FAILURE_MILLIS;
+            return getRunningMillis() - extraMillis > missingFromMillis;
+        }
+
+        boolean isOtherPeerMissing() {
+            return peers.stream().anyMatch(other -> other.member != member && other.isMissing());
+        }
+    }
+
+    HomeReplica(Environment environment, GroupMembership membership, PaymentIdStore store, PeerTransport transport) {
+        this.environment = environment;
+        this.membership = membership;
+        this.store = store;
+        this.transport = transport;
+        this.lastPollMillis = environment.getMonotonicMillis();
+        this.peers = membership.listPeerIndexes().stream().map(Peer::new).toList();
+    }
+
+    void start() {
+        environment.getNetwork().register(HomeMethods.COPY, (_, request, responder) -> {
+            responder.respond(handleCopyRequest(request));
+            if (request.purpose() == CopyPurpose.RECOVER && holder != NO_HOLDER && holder != request.member()) {
+                peers.forEach(this::pollPeer);
+            }
+        });
+        finishCopyIfComplete();
+        pollPeriodically();
+    }
+
+    boolean isReady() {
+        return state == State.READY;
+    }
+
+    boolean mayDecideWith(int member) {
+        return isReady() && (holder == NO_HOLDER || holder == member);
+    }
+
+    MemberStatus getStatus() {
+        return new MemberStatus(isReady(), holder, store.getLayout(), store.getSeal(), decidedSeal);
+    }
+
+    void recordDecidedSeal(int seal) {
+        decidedSeal = Math.max(decidedSeal, seal);
+    }
+
+    /** Returns whether a running peer is still bound to the other one, so that the group would stop if that one did. */
+    boolean isPeerBoundElsewhere() {
+        return peers.stream()
+                .anyMatch(peer -> !peer.isMissing()
+                        && peer.lastReply != null
+                        && peer.lastReply.status().holder() != NO_HOLDER
+                        && peer.lastReply.status().holder() != membership.ownIndex());
+    }
+
+    /** Returns whether one peer is down and the other does not hold this member's promise yet, so that a restart would stop the group. */
+    boolean isHandOverPending() {
+        return isReady()
+                && peers.stream().anyMatch(peer -> peer.hasCallFailed || peer.isMissing())
+                && peers.stream()
+                        .anyMatch(peer -> !peer.hasCallFailed
+                                && !peer.isMissing()
+                                && peer.lastReply != null
+                                && peer.lastReply.status().isReady()
+                                && !peer.lastReply.holdsPromise());
+    }
+
+    /** Serves from memory in every state, because all members may have restarted, and an unsynced entry may still be decided. */
+    private CopyReply handleCopyRequest(CopyRequest request) {
+        JournalPage page = store.getTable().readPage(request.cursor());
+        Peer peer = peers.stream()
+                .filter(candidate -> candidate.member == request.member())
+                .findFirst()
+                .orElse(null);
+        if (peer == null || request.purpose() == CopyPurpose.MERGE) {
+            return new CopyReply(page, getStatus(), false, false);
+        }
+        peer.recordContact();
+        boolean givesPromise = false;
+        switch (request.purpose()) {
+            case MERGE, FOLLOW -> {}
+            case RECOVER -> peer.cancellationCount++;
+            case RELEASE -> {
+                peer.cancellationCount++;
+                peer.hasPromised = false;
+            }
+            case BIND -> givesPromise = page.isLast() && mayDecideWith(peer.member) && peer.isOtherPeerMissing();
+        }
+        if (givesPromise) {
+            holder = peer.member;
+            bindingNumber++;
+        }
+        return new CopyReply(page, getStatus(), peer.hasPromised, givesPromise);
+    }
+
+    /** Returns a clock that stands still while this process is paused, because that silence says nothing about a peer. */
+    private long getRunningMillis() {
+        return runningMillisAtLastPoll
+                + Math.min(environment.getMonotonicMillis() - lastPollMillis, POLL_INTERVAL.toMillis());
+    }
+
+    private void pollPeriodically() {
+        runningMillisAtLastPoll = getRunningMillis();
+        lastPollMillis = environment.getMonotonicMillis();
+        peers.forEach(this::pollPeer);
+        environment.schedule(POLL_INTERVAL, this::pollPeriodically);
+    }
+
+    private CopyPurpose selectPurpose(Peer peer) {
+        if (!isReady()) {
+            return state == State.COPYING && !peer.isCopied ? CopyPurpose.RECOVER : CopyPurpose.FOLLOW;
+        }
+        if (peer.isOtherPeerMissing()) {
+            return peer.hasPromised ? CopyPurpose.FOLLOW : CopyPurpose.BIND;
+        }
+        return holder == peer.member ? CopyPurpose.RELEASE : CopyPurpose.FOLLOW;
+    }
+
+    private void pollPeer(Peer peer) {
+        if (peer.isCallInFlight) {
+            return;
+        }
+        peer.isCallInFlight = true;
+        CopyPurpose purpose = selectPurpose(peer);
+        long sentBindingNumber = bindingNumber;
+        long sentCancellationCount = peer.cancellationCount;
+        CopyRequest request = new CopyRequest(purpose, membership.ownIndex(), store.getCursor(peer.member));
+        transport.requestCopy(membership.members().get(peer.member), request, result -> {
+            peer.isCallInFlight = false;
+            peer.hasCallFailed = result instanceof CallResult.Failure;
+            if (result instanceof CallResult.Success<CopyReply>(CopyReply reply)) {
+                peer.recordContact();
+                peer.lastReply = reply;
+                mergeReply(peer, purpose, reply);
+                if (reply.givesPromise() && peer.cancellationCount == sentCancellationCount) {
+                    store.getTable().contestDisputedKeys();
+                    peer.hasPromised = true;
+                }
+                if (purpose == CopyPurpose.RELEASE && bindingNumber == sentBindingNumber) {
+                    holder = NO_HOLDER;
+                }
+            }
+        });
+    }
+
+    private void mergeReply(Peer peer, CopyPurpose purpose, CopyReply reply) {
+        JournalPage page = reply.page();
+        boolean isRecovering = purpose == CopyPurpose.RECOVER && state == State.COPYING;
+        store.raiseSeal(reply.status().seal());
+        if (isRecovering) {
+            store.getTable().copyEntries(page.entries());
+        } else if (purpose == CopyPurpose.BIND || !store.isFull()) {
+            store.getTable().followEntries(page.entries());
+        } else {
+            return;
+        }
+        store.setCursor(peer.member, page.endCursor());
+        if (!page.isLast()) {
+            store.flush(() -> pollPeer(peer));
+            return;
+        }
+        store.flush(() -> {});
+        // This table now has all that the peer has merged.
+        store.raiseLayout(reply.status().layout());
+        if (isRecovering) {
+            peer.isCopied = true;
+            if (reply.holdsPromise()) {
+                holder = peer.member;
+            }
+            finishCopyIfComplete();
+        }
+    }
+
+    private void finishCopyIfComplete() {
+        if (holder != NO_HOLDER || peers.stream().allMatch(peer -> peer.isCopied)) {
+            state = State.SYNCING;
+            store.getTable().contestDisputedKeys();
+            store.flush(this::becomeReady);
+        }
+    }
+
+    private void becomeReady() {
+        state = State.READY;
+        store.startMaintenance();
+    }
+}

@@ -1,0 +1,111 @@
+package org.signonce.gateway.replication;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.gateway.payment.PaymentIdDecider;
+import org.signonce.gateway.replication.HomeMethods.AgreementRequest;
+import org.signonce.gateway.replication.HomeMethods.GatewayStatus;
+import org.signonce.gateway.store.Fingerprints;
+import org.signonce.gateway.store.PaymentIdEntries;
+import org.signonce.gateway.store.PaymentIdStore;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+
+/** One gateway's part in deciding payment IDs: it is a member of its own group's home, and a client of all homes. */
+public final class PaymentIdHomes {
+    private final Environment environment;
+    private final AcquirerGroups groups;
+    private final PaymentIdStore store;
+    private final HomeReplica replica;
+    private final HomeMember member;
+    private final GatewayMonitor monitor;
+    private final LayoutSwitch layoutSwitch;
+    private final PaymentIdRouter router;
+
+    public PaymentIdHomes(
+            Environment environment,
+            NetworkId networkId,
+            AcquirerGroups groups,
+            Fingerprints fingerprints,
+            PaymentIdStore store,
+            PeerTransport transport) {
+        this.environment = environment;
+        this.groups = groups;
+        this.store = store;
+        GroupMembership membership = groups.getMembership();
+        replica = new HomeReplica(environment, membership, store, transport);
+        member = new HomeMember(environment, membership, groups.getOwnIndex(), store, replica, transport);
+        monitor = new GatewayMonitor(environment, groups, store, this::getStatus);
+        layoutSwitch = new LayoutSwitch(environment, groups, store, replica, member, monitor);
+        router = new PaymentIdRouter(environment, networkId, groups, fingerprints, store, member, monitor);
+    }
+
+    public void start() {
+        replica.start();
+        member.start();
+        monitor.start();
+        layoutSwitch.advancePeriodically();
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "signonce_gateway_payment_id_entries",
+                        "Entries in the table of payment IDs, at about 22 bytes each.",
+                        store.getTable()::getEntryCount);
+    }
+
+    public PaymentIdDecider getDecider() {
+        return router;
+    }
+
+    /** Returns whether this member has copied and fsynced what its group has decided. */
+    public boolean isRecovered() {
+        return replica.isReady();
+    }
+
+    /** Returns whether this gateway knows which group to ask about a payment ID. */
+    public boolean hasLayout() {
+        return router.hasLayout();
+    }
+
+    /** Returns the layout that this gateway routes by: the number of homes, or 0 while a gateway may run the previous release. */
+    public int getLayout() {
+        return store.getSeal();
+    }
+
+    /** Returns whether every gateway of the acquirer has been seen to run this release. The group stores that fact. */
+    public boolean areAllGatewaysUpgraded() {
+        return store.getSeal() > 0;
+    }
+
+    /** Returns whether this member can take the place of a peer that stops now. */
+    public boolean canReplacePeer() {
+        boolean isHome = store.getSeal() == 0 || groups.getOwnIndex() < store.getSeal();
+        return (!isHome || store.getLayout() == store.getSeal()) && !replica.isPeerBoundElsewhere();
+    }
+
+    /** Returns whether a restart now would need a peer that is down, although a hand-over is about to make it unnecessary. */
+    public boolean isHandOverPending() {
+        return replica.isHandOverPending();
+    }
+
+    /** Returns why this gateway cannot take part in decisions although it has recovered, or null. */
+    public @Nullable String findProblem() {
+        if (store.getSeal() > groups.getGroupCount()) {
+            return "the acquirer has %d gateway groups, but network.json lists %d: restart with the current file"
+                    .formatted(store.getSeal(), groups.getGroupCount());
+        }
+        return store.getTable().isFull()
+                ? "the table of payment IDs is full: give the gateway a larger heap, or add gateway groups"
+                : null;
+    }
+
+    /** Serves {@link HomeMethods#AGREE} for a request that has arrived in another form. */
+    public void agreeOnEntries(AgreementRequest request, Consumer<CallResult<PaymentIdEntries>> callback) {
+        member.agreeOnEntries(request, callback);
+    }
+
+    private GatewayStatus getStatus() {
+        return new GatewayStatus(replica.getStatus(), groups.getGroupCount(), layoutSwitch.getPreparedLayout());
+    }
+}

@@ -1,0 +1,286 @@
+package org.signonce.gateway.replication;
+
+import static org.signonce.gateway.store.PaymentIdEntries.ABSENT;
+import static org.signonce.gateway.store.PaymentIdEntries.CONTESTED;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.signonce.gateway.payment.PaymentIdDecider;
+import org.signonce.gateway.replication.HomeMethods.DecisionReply;
+import org.signonce.gateway.replication.HomeMethods.DecisionRequest;
+import org.signonce.gateway.store.Fingerprints;
+import org.signonce.gateway.store.PaymentIdEntries;
+import org.signonce.gateway.store.PaymentIdStore;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.PaymentIdHome;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Takes questions about payment IDs to their homes. Those of one turn of the event loop share one call to each home's nearest member. If that
+ * member is slow or cannot decide, the next one is asked. One member's decision is the answer; this class never combines answers.
+ */
+final class PaymentIdRouter implements PaymentIdDecider {
+    private static final int MAX_OPEN_QUERIES = PaymentIdEntries.MAX_COUNT;
+    private static final Duration LAYOUT_RETRY_DELAY = Duration.ofMillis(10);
+    private static final long MIN_HEDGE_DELAY_MILLIS = 20;
+    private static final long MAX_HEDGE_DELAY_MILLIS = 80;
+
+    /** Also the timeout for a home without a ready member, whose payments would otherwise occupy the others' capacity. */
+    private static final long MIN_CALL_TIMEOUT_MILLIS = 100;
+
+    private static final long MAX_CALL_TIMEOUT_MILLIS = 3_000;
+
+    /** Members whose round trips differ by less count as equally near, so that the gateways spread over them. */
+    private static final long ROUND_TRIP_STEP_MILLIS = 5;
+
+    /** A member that was too slow for a call is not the first choice for this long. */
+    private static final long DEMOTION_MILLIS = 1_000;
+
+    private final Environment environment;
+    private final NetworkId networkId;
+    private final AcquirerGroups groups;
+    private final int ownGroupIndex;
+    private final int ownMemberIndex;
+    private final Fingerprints fingerprints;
+    private final PaymentIdStore store;
+    private final HomeMember localMember;
+    private final GatewayMonitor monitor;
+    private final Map<Endpoint, Latency> latenciesByMember = new HashMap<>();
+    private final List<Query> unsentQueries = new ArrayList<>();
+    private int openQueryCount;
+
+    private static final class Latency {
+        double averageMillis;
+        long demotedUntilMillis = Long.MIN_VALUE;
+    }
+
+    private final class Query {
+        final Spend spend;
+        final boolean assigns;
+        final long deadlineMillis;
+        final Consumer<Decision> callback;
+        boolean isFinished;
+
+        Query(Spend spend, boolean assigns, long deadlineMillis, Consumer<Decision> callback) {
+            this.spend = spend;
+            this.assigns = assigns;
+            this.deadlineMillis = deadlineMillis;
+            this.callback = callback;
+        }
+
+        void finish(Decision decision) {
+            if (!isFinished) {
+                isFinished = true;
+                openQueryCount--;
+                callback.accept(decision);
+            }
+        }
+    }
+
+    PaymentIdRouter(
+            Environment environment,
+            NetworkId networkId,
+            AcquirerGroups groups,
+            Fingerprints fingerprints,
+            PaymentIdStore store,
+            HomeMember localMember,
+            GatewayMonitor monitor) {
+        this.environment = environment;
+        this.networkId = networkId;
+        this.groups = groups;
+        this.ownGroupIndex = groups.getOwnIndex();
+        this.ownMemberIndex = groups.getMembership().ownIndex();
+        this.fingerprints = fingerprints;
+        this.store = store;
+        this.localMember = localMember;
+        this.monitor = monitor;
+    }
+
+    /** Returns whether this gateway knows the homes. Only a group with data of the previous release uses layout 0. */
+    boolean hasLayout() {
+        return store.getSeal() == 0 ? store.getLayout() == 0 : store.getSeal() <= groups.getGroupCount();
+    }
+
+    @Override
+    public void decidePaymentId(Spend spend, long deadlineMillis, Consumer<Decision> callback) {
+        openQuery(new Query(spend, true, deadlineMillis, callback));
+    }
+
+    @Override
+    public void inspectPaymentId(Spend spend, long deadlineMillis, Consumer<Decision> callback) {
+        openQuery(new Query(spend, false, deadlineMillis, callback));
+    }
+
+    private void openQuery(Query query) {
+        if (++openQueryCount > MAX_OPEN_QUERIES) {
+            query.finish(Decision.UNDECIDED);
+        } else {
+            queueQuery(query);
+        }
+    }
+
+    private void queueQuery(Query query) {
+        unsentQueries.add(query);
+        if (unsentQueries.size() == 1) {
+            environment.execute(this::sendQueries);
+        }
+    }
+
+    private void sendQueries() {
+        List<Query> queries = List.copyOf(unsentQueries);
+        unsentQueries.clear();
+        if (!hasLayout()) {
+            queries.forEach(query -> query.finish(Decision.UNDECIDED));
+            return;
+        }
+        int layout = store.getSeal();
+        Map<Integer, List<Query>> queriesByHome = new TreeMap<>();
+        for (Query query : queries) {
+            int home = layout == 0
+                    ? ownGroupIndex
+                    : PaymentIdHome.selectGroup(networkId, query.spend.payee().key(), query.spend.paymentId(), layout);
+            queriesByHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(query);
+        }
+        queriesByHome.forEach((home, homeQueries) -> new HomeCall(layout, home, homeQueries).askNextMember());
+    }
+
+    private Latency getLatency(Endpoint member) {
+        return latenciesByMember.computeIfAbsent(member, _ -> new Latency());
+    }
+
+    /** The questions for one home. */
+    private final class HomeCall {
+        private final int layout;
+        private final int home;
+        private final List<Query> queries;
+        private final List<Endpoint> unaskedMembers;
+        private final boolean hasReadyMember;
+        private Cancellable hedgeTimer = Cancellable.NONE;
+        private int callCount;
+        private boolean isLayoutChanging;
+
+        HomeCall(int layout, int home, List<Query> queries) {
+            this.layout = layout;
+            this.home = home;
+            this.queries = queries;
+            List<Endpoint> members = groups.groups().get(home);
+            long nowMillis = environment.getMonotonicMillis();
+            this.hasReadyMember = members.stream().anyMatch(monitor::isReady);
+            this.unaskedMembers = new ArrayList<>(members);
+            unaskedMembers.sort(Comparator.comparing((Endpoint member) -> !monitor.isReady(member))
+                    .thenComparingLong(member -> Math.max(nowMillis, getLatency(member).demotedUntilMillis))
+                    .thenComparingLong(member -> monitor.getRoundTripMillis(member) / ROUND_TRIP_STEP_MILLIS)
+                    .thenComparingInt(
+                            member -> Math.floorMod(members.indexOf(member) - ownMemberIndex, members.size())));
+        }
+
+        void askNextMember() {
+            hedgeTimer.cancel();
+            queries.removeIf(query -> query.isFinished);
+            if (queries.isEmpty()) {
+                return;
+            }
+            if (!unaskedMembers.isEmpty()) {
+                askMember(unaskedMembers.removeFirst(), List.copyOf(queries));
+            } else if (isLayoutChanging) {
+                List<Query> waiting = List.copyOf(queries);
+                queries.clear();
+                environment.schedule(LAYOUT_RETRY_DELAY, () -> waiting.forEach(this::repeatQuery));
+            } else if (callCount == 0) {
+                queries.forEach(query -> query.finish(Decision.UNDECIDED));
+            }
+        }
+
+        private void repeatQuery(Query query) {
+            if (environment.getMonotonicMillis() >= query.deadlineMillis) {
+                query.finish(Decision.UNDECIDED);
+            } else if (!query.isFinished) {
+                queueQuery(query);
+            }
+        }
+
+        private void askMember(Endpoint member, List<Query> asked) {
+            long startMillis = environment.getMonotonicMillis();
+            long timeoutMillis = MIN_CALL_TIMEOUT_MILLIS;
+            PaymentIdEntries entries = PaymentIdEntries.allocate(asked.size());
+            for (int index = 0; index < asked.size(); index++) {
+                Query query = asked.get(index);
+                long value = query.assigns ? fingerprints.computeValue(query.spend) : ABSENT;
+                entries.setEntry(index, fingerprints.computeKey(query.spend), value);
+                timeoutMillis = Math.max(timeoutMillis, hasReadyMember ? query.deadlineMillis - startMillis : 0);
+            }
+            Latency latency = getLatency(member);
+            long hedgeDelayMillis =
+                    Math.clamp(Math.round(2 * latency.averageMillis), MIN_HEDGE_DELAY_MILLIS, MAX_HEDGE_DELAY_MILLIS);
+            hedgeTimer = environment.schedule(Duration.ofMillis(hedgeDelayMillis), () -> {
+                latency.demotedUntilMillis = environment.getMonotonicMillis() + DEMOTION_MILLIS;
+                askNextMember();
+            });
+            Consumer<CallResult<DecisionReply>> onResult = result -> {
+                callCount--;
+                if (result instanceof CallResult.Success<DecisionReply>(DecisionReply reply)) {
+                    long sampleMillis =
+                            Math.min(environment.getMonotonicMillis() - startMillis, MAX_HEDGE_DELAY_MILLIS);
+                    latency.averageMillis += (sampleMillis - latency.averageMillis) / 8;
+                    handleReply(asked, reply);
+                }
+                askNextMember();
+            };
+            callCount++;
+            DecisionRequest request = new DecisionRequest(layout, home, entries);
+            Duration timeout = Duration.ofMillis(Math.min(timeoutMillis, MAX_CALL_TIMEOUT_MILLIS));
+            if (member.equals(groups.self())) {
+                callLocalMember(request, timeout, onResult);
+            } else {
+                environment.getNetwork().call(member, HomeMethods.DECIDE, request, timeout, onResult);
+            }
+        }
+
+        /** Has a timeout like a remote call, because the disk may hang. */
+        private void callLocalMember(
+                DecisionRequest request, Duration timeout, Consumer<CallResult<DecisionReply>> callback) {
+            boolean[] hasTimedOut = {false};
+            Cancellable timer = environment.schedule(timeout, () -> {
+                hasTimedOut[0] = true;
+                callback.accept(new CallResult.Failure<>(ErrorCode.TIMEOUT, "this member has not decided in time"));
+            });
+            localMember.decideEntries(request, result -> {
+                if (!hasTimedOut[0]) {
+                    timer.cancel();
+                    callback.accept(result);
+                }
+            });
+        }
+
+        private void handleReply(List<Query> asked, DecisionReply reply) {
+            store.raiseSeal(reply.seal());
+            if (reply.entries().getCount() != asked.size()) {
+                isLayoutChanging = true;
+                return;
+            }
+            // In layout 0 another group may have accepted a spend that this one has not.
+            boolean isOnlyHome = layout > 0 || groups.getGroupCount() == 1;
+            for (int index = 0; index < asked.size(); index++) {
+                Query query = asked.get(index);
+                long value = reply.entries().getValue(index);
+                if (value == fingerprints.computeValue(query.spend)) {
+                    query.finish(Decision.THIS_SPEND);
+                } else if (value != CONTESTED) {
+                    Decision decision = value == ABSENT ? Decision.UNASSIGNED : Decision.OTHER_SPEND;
+                    query.finish(isOnlyHome ? decision : Decision.UNDECIDED);
+                }
+            }
+        }
+    }
+}

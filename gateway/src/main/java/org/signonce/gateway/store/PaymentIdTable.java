@@ -1,0 +1,251 @@
+package org.signonce.gateway.store;
+
+import static org.signonce.gateway.store.PaymentIdEntries.ABSENT;
+import static org.signonce.gateway.store.PaymentIdEntries.CONTESTED;
+import static org.signonce.gateway.store.PaymentIdIndex.NOT_FOUND;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.function.LongSupplier;
+
+/**
+ * One gateway's assignments of payment IDs to spends, in memory. A key gets a value once, and can then only become {@code CONTESTED} or
+ * expire. Every change and every renewal is appended to a journal, which the log and other gateways read from a cursor.
+ *
+ * <p>A merged value that differs makes its key <em>disputed</em>. The journal then shows it as contested, but this table keeps its value until
+ * {@link #contestDisputedKeys}. So a gateway can read its peers' journals all the time without undoing the decision of every race.
+ *
+ * <p>The lowest bit of a journal value is cleared if the entry was merely {@linkplain #followEntries followed}. Such an entry renews
+ * nothing at its readers, or two gateways would renew each other's entries forever.
+ */
+public final class PaymentIdTable {
+    private static final long RENEWING_BIT = 1;
+    private static final int MAX_PAGE_ENTRIES = 1 << 15;
+
+    private final PaymentIdLimits limits;
+    private final LongSupplier clock;
+    private final long runId;
+    private final PaymentIdJournal journal;
+    private final PaymentIdIndex index;
+
+    /** The position of the {@code CONTESTED} entry of each disputed key. The index does not have it. */
+    private final Long2LongMap disputePositions = new Long2LongLinkedOpenHashMap();
+
+    /** Counts the payment IDs that this gateway was asked to assign. Copies do not count, because they may be old. */
+    private long paymentCount;
+
+    private long nowMillis;
+    private long runStartPosition;
+
+    /** The entries from here on need no renewal. */
+    private long youngPosition;
+
+    private long intervalStartPosition;
+    private long intervalStartMillis;
+
+    /** {@code clock} supplies monotonic milliseconds. {@code runId} is random. */
+    public PaymentIdTable(PaymentIdLimits limits, LongSupplier clock, long runId) {
+        this.limits = limits;
+        this.clock = clock;
+        this.runId = runId;
+        this.journal = new PaymentIdJournal(limits.blockBits());
+        this.index = new PaymentIdIndex(journal);
+        this.nowMillis = clock.getAsLong();
+        this.intervalStartMillis = nowMillis;
+        disputePositions.defaultReturnValue(NOT_FOUND);
+    }
+
+    public long getValue(long key) {
+        return getValueAt(index.findPosition(key));
+    }
+
+    public long getEntryCount() {
+        return journal.getEndPosition() - journal.getStartPosition();
+    }
+
+    /** A table whose oldest entries still wait for later payments is not full, because only new payments let it shrink. */
+    public boolean isFull() {
+        return getEntryCount() >= limits.maxEntryCount() && hasEnoughLaterPayments();
+    }
+
+    /**
+     * Gives each free key its value, renews the others, and returns the values of all keys afterwards. The value {@code ABSENT} leaves
+     * a free key free. The caller checks {@link #isFull}.
+     */
+    public PaymentIdEntries assignEntries(PaymentIdEntries requested) {
+        readClock();
+        PaymentIdEntries assigned = PaymentIdEntries.allocate(requested.getCount());
+        for (int entry = 0; entry < requested.getCount(); entry++) {
+            long key = requested.getKey(entry);
+            long position = index.findPosition(key);
+            long value = position == NOT_FOUND ? requested.getValue(entry) : getValueAt(position);
+            if (value != ABSENT && !(position >= youngPosition && isRenewing(position))) {
+                paymentCount += position == NOT_FOUND ? 1 : 0;
+                putEntry(key, value | RENEWING_BIT);
+            }
+            assigned.setEntry(entry, key, value);
+        }
+        return assigned;
+    }
+
+    /** Merges entries of another journal that a recovery needs. They may replace lost agreements, so they renew at their readers too. */
+    public void copyEntries(PaymentIdEntries entries) {
+        readClock();
+        for (int entry = 0; entry < entries.getCount(); entry++) {
+            long position = index.findPosition(entries.getKey(entry));
+            boolean needsRenewal = position < runStartPosition || !isRenewing(position);
+            mergeEntry(entries.getKey(entry), entries.getValue(entry), position, needsRenewal, RENEWING_BIT);
+        }
+    }
+
+    /** Merges entries of another journal that this gateway reads in the background. */
+    public void followEntries(PaymentIdEntries entries) {
+        readClock();
+        for (int entry = 0; entry < entries.getCount(); entry++) {
+            long position = index.findPosition(entries.getKey(entry));
+            boolean needsRenewal = position < youngPosition && (entries.getValue(entry) & RENEWING_BIT) != 0;
+            mergeEntry(entries.getKey(entry), entries.getValue(entry), position, needsRenewal, 0);
+        }
+    }
+
+    /** Completes a merge: afterwards no key has a value that a merged entry contradicts. */
+    public void contestDisputedKeys() {
+        readClock();
+        disputePositions.keySet().forEach((long key) -> putEntry(key, CONTESTED));
+        disputePositions.clear();
+    }
+
+    /** Starts the retention time of all entries again. */
+    public void renewEntries() {
+        journal.renewBlocks(clock.getAsLong());
+    }
+
+    public JournalPage readPage(JournalCursor cursor) {
+        return journal.readPage(cursor, Math.min(MAX_PAGE_ENTRIES, 8 << limits.blockBits()));
+    }
+
+    /** Drops the oldest block if it is outside the idempotency window, and returns whether it was. */
+    boolean tryExpireBlock() {
+        if (getEntryCount() == 0
+                || clock.getAsLong() - getOldestBlock().renewalMillis < limits.retentionMillis()
+                || !hasEnoughLaterPayments()) {
+            return false;
+        }
+        dropBefore(journal.getFirstBlockEnd());
+        return true;
+    }
+
+    /** Appends the current entries of the oldest block again, so that the log no longer needs their first copy. */
+    void moveOldestBlock() {
+        readClock();
+        long endPosition = journal.getFirstBlockEnd();
+        for (long position = journal.getStartPosition(); position < endPosition; position++) {
+            long key = journal.getKey(position);
+            if (index.findPosition(key) == position) {
+                putEntry(key, journal.getValue(position));
+            } else if (disputePositions.get(key) == position) {
+                disputePositions.put(key, appendEntry(key, journal.getValue(position)));
+            }
+        }
+        dropBefore(endPosition);
+    }
+
+    void dropBefore(long endPosition) {
+        long limit = Math.min(endPosition, journal.getEndPosition());
+        for (long position = journal.getStartPosition(); position < limit; position++) {
+            long key = journal.getKey(position);
+            if (!index.removePosition(key, position)) {
+                disputePositions.remove(key, position);
+            }
+        }
+        journal.dropBefore(Math.max(endPosition, journal.getStartPosition()));
+    }
+
+    /** Appends logged entries at {@code position}. Any before it that the log has lost stay {@code ABSENT}. */
+    void replayEntries(long loggedRunId, long position, long loggedPaymentCount, PaymentIdEntries entries) {
+        paymentCount = loggedPaymentCount;
+        if (getEntryCount() == 0) {
+            dropBefore(position);
+        }
+        while (journal.getEndPosition() < position) {
+            journal.append(loggedRunId, 0, ABSENT, nowMillis, paymentCount);
+        }
+        for (int entry = 0; entry < entries.getCount(); entry++) {
+            long key = entries.getKey(entry);
+            long value = entries.getValue(entry);
+            long presentValue = getValue(key);
+            boolean isEqual = presentValue == ABSENT || presentValue == (value | RENEWING_BIT);
+            long mergedValue = isEqual ? value : (CONTESTED & ~RENEWING_BIT) | (value & RENEWING_BIT);
+            index.putPosition(key, journal.append(loggedRunId, key, mergedValue, nowMillis, paymentCount));
+        }
+        runStartPosition = journal.getEndPosition();
+        youngPosition = runStartPosition;
+        intervalStartPosition = runStartPosition;
+    }
+
+    PaymentIdJournal getJournal() {
+        return journal;
+    }
+
+    long getRunId() {
+        return runId;
+    }
+
+    long getPaymentCount() {
+        return paymentCount;
+    }
+
+    private PaymentIdJournal.Block getOldestBlock() {
+        return journal.getBlock(journal.getStartPosition());
+    }
+
+    private boolean hasEnoughLaterPayments() {
+        return paymentCount - getOldestBlock().paymentCount >= limits.laterPaymentCount();
+    }
+
+    private void mergeEntry(long key, long journalValue, long position, boolean needsRenewal, long renewingBit) {
+        if (journalValue == ABSENT) {
+            return;
+        }
+        long value = journalValue | RENEWING_BIT;
+        long presentValue = position == NOT_FOUND ? value : getValueAt(position);
+        boolean isDisputed = presentValue != value && presentValue != CONTESTED;
+        boolean isNewDispute = isDisputed && !disputePositions.containsKey(key);
+        if (position == NOT_FOUND || needsRenewal || isNewDispute) {
+            putEntry(key, (presentValue & ~RENEWING_BIT) | renewingBit);
+            if (isDisputed) {
+                disputePositions.put(key, appendEntry(key, (CONTESTED & ~RENEWING_BIT) | renewingBit));
+            }
+        }
+    }
+
+    private void putEntry(long key, long journalValue) {
+        index.putPosition(key, appendEntry(key, journalValue));
+    }
+
+    private long appendEntry(long key, long journalValue) {
+        if (getEntryCount() >= PaymentIdIndex.MAX_SPAN - 1) {
+            throw new IllegalStateException("the payment ID table cannot index entryCount=" + getEntryCount());
+        }
+        return journal.append(runId, key, journalValue, nowMillis, paymentCount);
+    }
+
+    private long getValueAt(long position) {
+        return position == NOT_FOUND ? ABSENT : journal.getValue(position) | RENEWING_BIT;
+    }
+
+    private boolean isRenewing(long position) {
+        return (journal.getValue(position) & RENEWING_BIT) != 0;
+    }
+
+    private void readClock() {
+        nowMillis = clock.getAsLong();
+        long elapsedMillis = nowMillis - intervalStartMillis;
+        if (elapsedMillis >= limits.renewalIntervalMillis()) {
+            boolean isIntervalYoung = elapsedMillis < 2 * limits.renewalIntervalMillis();
+            youngPosition = isIntervalYoung ? intervalStartPosition : journal.getEndPosition();
+            intervalStartPosition = journal.getEndPosition();
+            intervalStartMillis = nowMillis;
+        }
+    }
+}
