@@ -69,8 +69,8 @@ final class RefusalMonitor {
         try {
             for (SignedOperation signed : SignedOperation.LIST_CODEC.decode(
                     testbed.networkId, message.decodeRequest(LedgerMethods.SUBMIT_OPERATIONS))) {
-                if (signed.operation() instanceof Operation.Reverse reverse) {
-                    reversingIds.add(reverse.spend().id());
+                if (signed.operation() instanceof Operation.Reversal reversal) {
+                    reversingIds.add(reversal.spend().id());
                 }
             }
         } catch (DecodeException _) {
