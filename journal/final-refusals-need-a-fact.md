@@ -28,6 +28,9 @@ Until then it is `pending` with the reason `conflict`, which an SDK terminal sho
 
 A raw client pays for this: a tap whose coins three of seven operators hold for a spend that never settles stays `pending` until its reversal. That state equals the attack's, so no rule can tell them apart.
 
+The first version accepted a paid spend only on its home's word. A review of the homes showed that the winner of a race becomes `contested` at the next hand-over, so its retry stayed `pending`
+for the whole idempotency window. The ledger's record that a gateway submitted the certificate now stands in for the decision.
+
 ## Carrying the reason
 
 The encoding of `submit_payments` is released, and clients of 0.4.0 fail on an unknown status.

@@ -94,6 +94,22 @@ class AcceptedRetryTest {
         assertThat(submitAt(OTHER_GROUP, submittedByOwner).isAccepted()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void paidSpendIsAcceptedWithoutItsHomeOnlyIfAGatewayHasSubmittedIt(boolean isSubmittedByGateway) {
+        Payment paid = payer.signPaymentWithHome(0);
+        if (isSubmittedByGateway) {
+            assertThat(submitAt(0, paid)).isEqualTo(PaymentOutcome.ACCEPTED);
+        } else {
+            assertThat(submitCertificate(paid)).isEqualTo(Outcome.SETTLED);
+        }
+        applyCause(Cause.FORGOTTEN_SPEND);
+        fixture.gatewayMachines.subList(0, 3).forEach(machine -> machine.kill());
+
+        assertThat(submitAt(OTHER_GROUP, paid))
+                .isEqualTo(isSubmittedByGateway ? PaymentOutcome.ACCEPTED : PaymentOutcome.PENDING);
+    }
+
     @Test
     void secondSpendForAPaymentIdIsNotAcceptedBecauseItsOwnerHasSettledIt() {
         Payment second = payer.signAgain(payment);

@@ -62,6 +62,7 @@ class TapLookupTest {
         assertThat(fixture.submitPayment(tap)).isEqualTo(PaymentOutcome.ACCEPTED);
 
         assertFailure(findTap(0), ErrorCode.NOT_FOUND);
+        assertFailure(findTap(OTHER_GROUP), ErrorCode.NOT_FOUND);
 
         loss.cancel();
         fixture.runBatches(15);
@@ -87,6 +88,14 @@ class TapLookupTest {
         killAllButFirstGateway();
 
         assertThat(findTap(0).getOrThrow()).isEqualTo(tap.spend());
+    }
+
+    @Test
+    void spendThatItsShopperHasSettledIsNotShownWithoutTheHome() {
+        settleDirectly(signOneUnit());
+        killAllButFirstGateway();
+
+        assertFailure(findTap(0), ErrorCode.UNAVAILABLE);
     }
 
     private void killAllButFirstGateway() {

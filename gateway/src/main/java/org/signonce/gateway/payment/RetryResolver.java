@@ -123,11 +123,7 @@ public final class RetryResolver {
         void applyVerdict(SpendVerdict verdict) {
             RefusalCode reason = defaultOutcome.reason();
             switch (verdict) {
-                case PAID -> {
-                    // Its owner may have settled it, beside the spend that the gateways accepted for this payment ID.
-                    defaultOutcome = PaymentOutcome.PENDING;
-                    requirePaymentId(() -> finish(PaymentOutcome.ACCEPTED));
-                }
+                case PAID -> acceptIfPaymentIdIsDecided();
                 case REVERSED -> finish(PaymentOutcome.ofRefusal(RefusalCode.REVERSED));
                 case CONSUMED -> finish(PaymentOutcome.ofRefusal(RefusalCode.CONFLICT));
                 case RECLAIMED -> finish(PaymentOutcome.ofRefusal(RefusalCode.LOCK_EXPIRED));
@@ -138,17 +134,34 @@ public final class RetryResolver {
             }
         }
 
-        private void requirePaymentId(Runnable onDecided) {
+        /** The owner may have settled this spend, beside the one that the gateways accepted for its payment ID. */
+        private void acceptIfPaymentIdIsDecided() {
+            defaultOutcome = PaymentOutcome.PENDING;
             if (!signedSpend.spend().isMerchantPayment()) {
-                onDecided.run();
+                finish(PaymentOutcome.ACCEPTED);
             } else if (!isFinished) {
-                paymentIds.decidePaymentId(signedSpend.spend(), deadlineMillis, decision -> {
+                long homeDeadlineMillis = (environment.getMonotonicMillis() + deadlineMillis) / 2;
+                paymentIds.decidePaymentId(signedSpend.spend(), homeDeadlineMillis, decision -> {
                     switch (decision) {
-                        case THIS_SPEND -> onDecided.run();
+                        case THIS_SPEND -> finish(PaymentOutcome.ACCEPTED);
                         case OTHER_SPEND -> finish(PaymentOutcome.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
-                        case UNASSIGNED, UNDECIDED -> finish(PaymentOutcome.PENDING);
+                        case UNASSIGNED, UNDECIDED -> acceptIfSubmittedByGateway();
                     }
                 });
+            }
+        }
+
+        /** A gateway submits a certificate only after the decision, which a silent home or a contested ID cannot repeat. */
+        private void acceptIfSubmittedByGateway() {
+            if (!isFinished) {
+                ledger.getMerchantQueries()
+                        .checkSubmittedByGateway(
+                                signedSpend.spend(),
+                                result -> finish(
+                                        result instanceof CallResult.Success<Boolean>(Boolean isFromGateway)
+                                                        && isFromGateway
+                                                ? PaymentOutcome.ACCEPTED
+                                                : PaymentOutcome.PENDING));
             }
         }
 

@@ -11,7 +11,6 @@ import org.signonce.gateway.group.MerchantRegistry;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.FairShareLimiter;
-import org.signonce.gateway.settlement.LedgerOutcomes;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.CompletionRequest;

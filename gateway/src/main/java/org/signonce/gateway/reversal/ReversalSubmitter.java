@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.payment.AdmissionControl;
-import org.signonce.gateway.settlement.LedgerOutcomes;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;

@@ -1,4 +1,4 @@
-package org.signonce.gateway.settlement;
+package org.signonce.gateway.reversal;
 
 import java.util.Collections;
 import java.util.List;
