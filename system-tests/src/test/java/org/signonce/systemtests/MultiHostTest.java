@@ -31,7 +31,8 @@ class MultiHostTest {
               "traffic": {
                 "phases": [{"rate_per_second": 20, "duration_seconds": 22}],
                 "warmup_seconds": 2,
-                "wallets": {"count": 2000}, "merchants": {"count": 10}, "terminals": {"count": 8},
+                "wallets": {"count": 8000}, "merchants": {"count": 10}, "terminals": {"count": 8},
+                "generator_signs_proofs": true,
                 "tap_timeout_millis": 30000, "abort_ratio": 0.1, "wallet_to_wallet_ratio": 0.1
               },
               "cheating": {"conflict_probes": {"rate_per_second": 4, "delay_millis": 1000}},

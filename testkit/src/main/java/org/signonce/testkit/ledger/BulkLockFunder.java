@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockOrder;
@@ -46,8 +47,14 @@ public final class BulkLockFunder {
      * @param orders is thread-safe and returns equal orders for equal indexes; the result calls it again instead of storing them
      */
     public FundedLocks fundLocks(int count, IntFunction<LockOrder> orders) throws InterruptedException {
+        return fundLocks(count, orders, null);
+    }
+
+    /** With {@code ledgerKey}, it signs the proofs itself. It then reads the ID of every lock in their batches, which suits only many locks. */
+    public FundedLocks fundLocks(int count, IntFunction<LockOrder> orders, @Nullable SigningKey ledgerKey)
+            throws InterruptedException {
         ProofStore proofs =
-                usesMerkleProofs ? new MerkleProofStore(ledger, count) : new SignedProofStore(ledger, count);
+                usesMerkleProofs ? new MerkleProofStore(ledger, count) : new SignedProofStore(ledger, count, ledgerKey);
         var locks = new FundedLocks(networkId, count, orders, proofs);
         Map<Integer, NavigableMap<Long, IntList>> lockIndexesByPartition = new TreeMap<>();
         List<Integer> startIndexes = IntStream.iterate(0, start -> start < count, start -> start + LOCKS_PER_SUBMISSION)

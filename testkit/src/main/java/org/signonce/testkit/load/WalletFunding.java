@@ -7,11 +7,14 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.signonce.cluster.Deployment;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.testkit.ledger.FundedLocks;
 import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.workload.TrafficSpec;
@@ -44,7 +47,15 @@ final class WalletFunding {
     }
 
     FundedLocks fundAllWallets() throws InterruptedException {
-        return fundWallets(keys.getCount(), position -> position, keys::getCommitteeId);
+        // Off by default, because it needs the ledger's key and gains little below some millions of locks. With 40
+        // million, the ledger's signing takes minutes. See journal/harness-at-full-scale.md.
+        SigningKey ledgerKey = traffic.generatorSignsProofs()
+                ? context.getCluster()
+                        .getDeployment()
+                        .getOrganization(Deployment.LEDGER_ORGANIZATION)
+                        .readSigningKey()
+                : null;
+        return fundWallets(keys.getCount(), position -> position, keys::getCommitteeId, ledgerKey);
     }
 
     /** Thread-safe; {@code onConfirmed} runs on another thread once the new locks are spendable. */
@@ -72,7 +83,8 @@ final class WalletFunding {
         FundedLocks locks = fundWallets(
                 topUps.size(),
                 position -> topUps.get(position).walletIndex(),
-                position -> topUps.get(position).committeeId());
+                position -> topUps.get(position).committeeId(),
+                null);
         for (int position = 0; position < topUps.size(); position++) {
             if (topUps.get(position).committeeId()
                     != keys.getCommitteeId(topUps.get(position).walletIndex())) {
@@ -87,19 +99,26 @@ final class WalletFunding {
         context.getCounters().add("top_ups", topUps.size());
     }
 
-    private FundedLocks fundWallets(int walletCount, IntUnaryOperator walletIndexes, IntUnaryOperator committeeIds)
+    private FundedLocks fundWallets(
+            int walletCount,
+            IntUnaryOperator walletIndexes,
+            IntUnaryOperator committeeIds,
+            @Nullable SigningKey ledgerKey)
             throws InterruptedException {
         long fallbackTimeMillis = context.getLedger().fetchTimeMillis() + traffic.lockLifetimeMillis();
         int locksPerWallet = traffic.inputsPerSpend().max();
         FundedLocks locks = context.getFunder()
-                .fundLocks(Math.multiplyExact(walletCount, locksPerWallet), lockIndex -> {
-                    int walletIndex = walletIndexes.applyAsInt(lockIndex / locksPerWallet);
-                    var terms = new LockTerms(
-                            keys.getPublicKey(walletIndex),
-                            committeeIds.applyAsInt(lockIndex / locksPerWallet),
-                            fallbackTimeMillis);
-                    return new LockOrder(terms, traffic.lockAmount());
-                });
+                .fundLocks(
+                        Math.multiplyExact(walletCount, locksPerWallet),
+                        lockIndex -> {
+                            int walletIndex = walletIndexes.applyAsInt(lockIndex / locksPerWallet);
+                            var terms = new LockTerms(
+                                    keys.getPublicKey(walletIndex),
+                                    committeeIds.applyAsInt(lockIndex / locksPerWallet),
+                                    fallbackTimeMillis);
+                            return new LockOrder(terms, traffic.lockAmount());
+                        },
+                        ledgerKey);
         List<SignedOperation> collections = IntStream.range(0, walletCount)
                 .parallel()
                 .filter(position -> traffic.isRespending(keys.getKeyHash(walletIndexes.applyAsInt(position))))
