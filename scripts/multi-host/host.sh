@@ -19,6 +19,7 @@ Usage: host.sh CLUSTER_DIR HOST DATA_DIR OUTPUT_DIR ACTION
   load RUN [OPTION...]       run 'signonce bench' on the host's workers; apply its nodes' faults in the background
   start-load RUN [OPTION...] the same, with the workers in the background too
   wait-load RUN SECONDS      wait for the workers of start-load; exit with 75 if they are still running
+  stop-load RUN              kill the host's workers, which ends the run on all hosts
 RUN is a new name for each run, and the same on every host.
 Environment: JAVA_HOME (a JDK 25); SIGNONCE_NODE_JAVA_OPTS and SIGNONCE_JAVA_OPTS are additional JVM
 options of the nodes and of the load generator.
@@ -226,7 +227,10 @@ run_worker() {
   shift 2
   "$root_directory/signonce" bench --workload "$cluster_directory/workload.json" --cluster "$cluster_directory" \
     --worker-index "$index" --worker-count "$(wc -l <"$cluster_directory/workers.txt")" \
-    --run-directory "$run_directory" --output json "$@" >"$prefix.report.json" || exit_code=$?
+    --run-directory "$run_directory" --output json "$@" >"$prefix.report.json" &
+  echo "$!" >"$prefix.java-pid"
+  wait "$!" || exit_code=$?
+  rm "$prefix.java-pid"
   [[ ! -f $run_directory/result.json ]] || cp "$run_directory/result.json" "$prefix.result.json"
   echo "$exit_code" >"$prefix.exit-code.new"
   mv "$prefix.exit-code.new" "$prefix.exit-code"
@@ -250,6 +254,18 @@ start_load() {
     : >"$output_directory/worker-$index-$1.log"
     run_worker "$index" "$@" </dev/null >>"$output_directory/worker-$index-$1.log" 2>&1 &
     echo "$!" >"$output_directory/worker-$index-$1.pid"
+  done
+}
+
+stop_load() {
+  (($# == 1)) || print_usage
+  local index pid
+  for index in $(list_worker_indexes); do
+    # The command line identifies the process, because pids are reused.
+    if pid=$(cat "$output_directory/worker-$index-$1.java-pid" 2>/dev/null) &&
+      grep -qsF "$data_directory/run-$1-$index" "/proc/$pid/cmdline"; then
+      kill -KILL "$pid"
+    fi
   done
 }
 
@@ -281,9 +297,11 @@ case $action in
   replace-disk) visit_nodes replace_disk ;;
   load)
     start_load "$@"
+    trap 'stop_load "$1"; exit 1' INT TERM
     wait_for_load "$1" $((1 << 31))
     ;;
   start-load) start_load "$@" ;;
   wait-load) wait_for_load "$@" ;;
+  stop-load) stop_load "$@" ;;
   *) print_usage ;;
 esac

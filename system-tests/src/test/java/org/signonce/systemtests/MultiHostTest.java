@@ -67,9 +67,8 @@ class MultiHostTest {
                 verifyCompleteRun();
             } finally {
                 runHostScript(SERVER, "stop");
-                for (String pidFile : List.of("0-killed", "1-killed", "0-complete", "1-complete")) {
-                    killWorker(pidFile);
-                }
+                runHostScript(GENERATOR, "stop-load", "killed");
+                runHostScript(GENERATOR, "stop-load", "complete");
             }
         }
     }
@@ -83,7 +82,9 @@ class MultiHostTest {
             Thread.sleep(50);
         }
 
-        killWorker("1-killed");
+        ProcessHandle.of(Long.parseLong(readOutput("worker-1-killed.java-pid").strip()))
+                .orElseThrow()
+                .destroyForcibly();
 
         assertThatThrownBy(() -> runHostScript(GENERATOR, "wait-load", "killed", 120))
                 .isInstanceOf(AssertionError.class);
@@ -125,15 +126,6 @@ class MultiHostTest {
                 .forEach(count -> assertThat(report.get("counters").get("history." + count.getKey()))
                         .as(count.getKey())
                         .isEqualTo(count.getValue()));
-    }
-
-    /** Kills the JVM of a worker that {@code host.sh} started, if it still runs. */
-    private void killWorker(String name) throws Exception {
-        Path pidFile = directory.resolve("output/worker-" + name + ".pid");
-        if (Files.exists(pidFile) && !Files.exists(pidFile.resolveSibling("worker-" + name + ".exit-code"))) {
-            ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
-                    .ifPresent(shell -> shell.descendants().forEach(ProcessHandle::destroyForcibly));
-        }
     }
 
     private String readOutput(String fileName) throws Exception {
