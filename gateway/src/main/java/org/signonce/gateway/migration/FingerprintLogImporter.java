@@ -45,7 +45,7 @@ public final class FingerprintLogImporter {
         if (hasEpoch) {
             reader.readVarint();
         }
-        PaymentIdEntries entries = PaymentIdEntries.readFrom(reader);
+        PaymentIdEntries entries = PaymentIdEntries.readWithoutSlots(reader);
         for (int index = 0; index < entries.getCount(); index++) {
             if (hasEpoch || !valuesByKey.containsKey(entries.getKey(index))) {
                 valuesByKey.put(entries.getKey(index), entries.getValue(index));

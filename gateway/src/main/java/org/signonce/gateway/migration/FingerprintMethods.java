@@ -23,7 +23,7 @@ final class FingerprintMethods {
             "gateway.replicate_payments",
             Access.SAME_ORGANIZATION,
             Codec.of(AssigningRecord::readFrom),
-            PaymentIdEntries.CODEC);
+            new Codec<>((writer, entries) -> entries.writeWithoutSlots(writer), PaymentIdEntries::readWithoutSlots));
 
     static final Method<PageRequest, Page> COPY = new Method<>(
             442,
@@ -48,7 +48,7 @@ final class FingerprintMethods {
                     reader.readList(
                             "table count",
                             MAX_TABLES,
-                            page -> PaymentIdEntries.readFrom(page).keysAndValues()));
+                            page -> PaymentIdEntries.readWithoutSlots(page).keysAndValues()));
         }
 
         @Override
@@ -56,19 +56,19 @@ final class FingerprintMethods {
             writer.writeByte(VERSION)
                     .writeVarint(memberIndex)
                     .writeLong(incarnation)
-                    .writeList(pages.stream().map(PaymentIdEntries::new).toList());
+                    .writeList(pages, FingerprintMethods::writePage);
         }
     }
 
     /** An entry whose key equals its value stands for a spend that pays no merchant. */
     record AssigningRecord(OutboxRecord record, PaymentIdEntries entries) implements Encodable {
         static AssigningRecord readFrom(ByteReader reader) {
-            return new AssigningRecord(OutboxRecord.readFrom(reader), PaymentIdEntries.readFrom(reader));
+            return new AssigningRecord(OutboxRecord.readFrom(reader), PaymentIdEntries.readWithoutSlots(reader));
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.write(record).write(entries);
+            entries.writeWithoutSlots(writer.write(record));
         }
     }
 
@@ -108,7 +108,7 @@ final class FingerprintMethods {
             return new Page(
                     reader.readVarint(),
                     reader.readVarint(),
-                    PaymentIdEntries.readFrom(reader).keysAndValues(),
+                    PaymentIdEntries.readWithoutSlots(reader).keysAndValues(),
                     reader.readOptional(PageRequest::readFrom),
                     reader.readBoolean(),
                     reader.readBoolean(),
@@ -117,11 +117,13 @@ final class FingerprintMethods {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeVarint(tableIndex)
-                    .writeVarint(epoch)
-                    .write(new PaymentIdEntries(keysAndValues))
-                    .writeOptional(nextRequest);
+            writePage(writer.writeVarint(tableIndex).writeVarint(epoch), keysAndValues);
+            writer.writeOptional(nextRequest);
             writer.writeBoolean(isDiskNew).writeBoolean(isComplete).writeBoolean(wasCompleteAtLoad);
         }
+    }
+
+    private static void writePage(ByteWriter writer, long[] keysAndValues) {
+        new PaymentIdEntries(keysAndValues).writeWithoutSlots(writer);
     }
 }

@@ -3,7 +3,6 @@ package org.signonce.gateway.migration;
 import static org.signonce.gateway.store.PaymentIdEntries.ABSENT;
 import static org.signonce.gateway.store.PaymentIdEntries.CONTESTED;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
@@ -108,7 +107,7 @@ public final class MixedGroupTransport extends PeerTransport {
         }
         // That release has no read-only question, so a free key gets no agreement.
         IntPredicate hasSpend = index -> entries.getValue(index) != ABSENT && entries.getValue(index) != CONTESTED;
-        AssigningRecord record = new AssigningRecord(certificates.createEmptyRecord(), select(entries, hasSpend));
+        AssigningRecord record = new AssigningRecord(certificates.createEmptyRecord(), entries.select(hasSpend));
         network.call(peer, FingerprintMethods.REPLICATE, record, CALL_TIMEOUT, result -> {
             if (result instanceof CallResult.Success<PaymentIdEntries>(PaymentIdEntries conflicts)
                     && conflicts.getCount() > 0) {
@@ -179,28 +178,20 @@ public final class MixedGroupTransport extends PeerTransport {
 
     private void handleRecord(PaymentIdHomes homes, AssigningRecord request, Responder<PaymentIdEntries> responder) {
         PaymentIdEntries all = request.entries();
-        PaymentIdEntries entries = select(all, index -> all.getKey(index) != all.getValue(index));
+        PaymentIdEntries entries = all.select(index -> all.getKey(index) != all.getValue(index));
         // The caller is not named, so a member that is bound to any holder refuses.
         homes.agreeOnEntries(
                 new AgreementRequest(MemberStatus.NO_HOLDER, 0, entries),
                 CallResult.forwardFailure(
                         (CallResult<PaymentIdEntries> failure) -> failure.sendTo(responder), assigned -> {
                             PaymentIdEntries conflicts =
-                                    select(assigned, index -> assigned.getValue(index) != entries.getValue(index));
+                                    assigned.select(index -> assigned.getValue(index) != entries.getValue(index));
                             if (conflicts.getCount() == 0) {
                                 outbox.storeCopy(request.record(), responder, conflicts);
                             } else {
                                 responder.respond(conflicts);
                             }
                         }));
-    }
-
-    private static PaymentIdEntries select(PaymentIdEntries entries, IntPredicate condition) {
-        LongArrayList selected = new LongArrayList();
-        IntStream.range(0, entries.getCount())
-                .filter(condition)
-                .forEach(index -> selected.addElements(selected.size(), entries.keysAndValues(), 2 * index, 2));
-        return new PaymentIdEntries(selected.toLongArray());
     }
 
     private static PaymentIdEntries contestUnless(PaymentIdEntries entries, IntPredicate condition) {

@@ -293,7 +293,7 @@ public final class PaymentService {
                         continue;
                     }
                     case CollectionResult.Certified<PaymentAttempt> _
-                    when attempt.paymentIdDecision == Decision.UNDECIDED ->
+                    when attempt.paymentIdDecision != null && attempt.paymentIdDecision != Decision.THIS_SPEND ->
                         finishAttempt(attempt, PaymentOutcome.PENDING, nowMillis);
                     case CollectionResult.Certified<PaymentAttempt> quorum -> {
                         if (tryBeginStoring(attempt, quorum.certificate(), timeCheck, nowMillis)) {

@@ -74,7 +74,10 @@ final class HomeMember {
         } else if (!servesLayout(request.layout()) || request.entries().getCount() == 0) {
             callback.accept(new CallResult.Success<>(new DecisionReply(store.getSeal(), PaymentIdEntries.NONE)));
         } else {
-            PaymentIdEntries assigned = store.getTable().assignEntries(request.entries());
+            long[] assignedValues =
+                    store.getTable().assignEntries(request.entries()).keysAndValues();
+            PaymentIdEntries assigned =
+                    new PaymentIdEntries(assignedValues, request.entries().slots());
             new Round(request.layout(), assigned, round -> callback.accept(round.createReply())).start();
         }
     }

@@ -3,6 +3,7 @@ package org.signonce.gateway.replication;
 import org.signonce.gateway.store.JournalCursor;
 import org.signonce.gateway.store.JournalPage;
 import org.signonce.gateway.store.PaymentIdEntries;
+import org.signonce.protocol.Arguments;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -39,12 +40,21 @@ public final class HomeMethods {
                     PaymentIdEntries.CODEC)
             .asRepeatable();
 
+    /** From a member to its peer, ten times a second. */
     public static final Method<CopyRequest, CopyReply> COPY = new Method<>(
             473,
             "gateway.copy_payment_ids",
             Access.SAME_ORGANIZATION,
             Codec.of(CopyRequest::readFrom),
             Codec.of(CopyReply::readFrom));
+
+    /** From a member that joins a layout to members of every group. */
+    public static final Method<MergeRequest, MergeReply> MERGE = new Method<>(
+            476,
+            "gateway.merge_payment_ids",
+            Access.SAME_ORGANIZATION,
+            Codec.of(MergeRequest::readFrom),
+            Codec.of(MergeReply::readFrom));
 
     private HomeMethods() {}
 
@@ -109,9 +119,7 @@ public final class HomeMethods {
 
     /** What a copy request does besides reading a page. */
     public enum CopyPurpose {
-        /** Nothing. The caller may be in another group. */
-        MERGE,
-        /** The caller is a peer that runs. So it is for all later constants. */
+        /** Nothing. */
         FOLLOW,
         /** The caller has restarted, which cancels its promises in flight. */
         RECOVER,
@@ -156,6 +164,36 @@ public final class HomeMethods {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.write(page).write(status).writeBoolean(holdsPromise).writeBoolean(givesPromise);
+        }
+    }
+
+    /** Asks for the entries whose home may be the group {@code groupIndex} of {@code layout}. */
+    public record MergeRequest(int layout, int groupIndex, JournalCursor cursor) implements Encodable {
+        public MergeRequest {
+            Arguments.requireInRange("groupIndex", groupIndex, 0, layout - 1);
+        }
+
+        static MergeRequest readFrom(ByteReader reader) {
+            int layout = 1 + MemberStatus.readLayout(reader);
+            return new MergeRequest(
+                    layout, reader.readBoundedInt("group index", layout - 1), JournalCursor.readFrom(reader));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(layout - 1).writeVarint(groupIndex).write(cursor);
+        }
+    }
+
+    /** The server's state at one instant. */
+    public record MergeReply(JournalPage page, MemberStatus status) implements Encodable {
+        static MergeReply readFrom(ByteReader reader) {
+            return new MergeReply(JournalPage.readFrom(reader), MemberStatus.readFrom(reader));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.write(page).write(status);
         }
     }
 

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.replication.HomeMethods.CopyPurpose;
 import org.signonce.gateway.replication.HomeMethods.CopyReply;
 import org.signonce.gateway.replication.HomeMethods.CopyRequest;
+import org.signonce.gateway.replication.HomeMethods.MergeReply;
 import org.signonce.gateway.store.JournalPage;
+import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.gateway.store.PaymentIdStore;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -108,6 +110,11 @@ final class HomeReplica {
                 peers.forEach(this::pollPeer);
             }
         });
+        environment.getNetwork().register(HomeMethods.MERGE, (_, request, responder) -> {
+            JournalPage page = store.getTable().readPage(request.cursor());
+            PaymentIdEntries share = page.entries().selectForHome(request.layout(), request.groupIndex());
+            responder.respond(new MergeReply(new JournalPage(share, page.endCursor(), page.isLast()), getStatus()));
+        });
         finishCopyIfComplete();
         pollPeriodically();
     }
@@ -156,13 +163,13 @@ final class HomeReplica {
                 .filter(candidate -> candidate.member == request.member())
                 .findFirst()
                 .orElse(null);
-        if (peer == null || request.purpose() == CopyPurpose.MERGE) {
+        if (peer == null) {
             return new CopyReply(page, getStatus(), false, false);
         }
         peer.recordContact();
         boolean givesPromise = false;
         switch (request.purpose()) {
-            case MERGE, FOLLOW -> {}
+            case FOLLOW -> {}
             case RECOVER -> peer.cancellationCount++;
             case RELEASE -> {
                 peer.cancellationCount++;
@@ -233,7 +240,7 @@ final class HomeReplica {
         store.raiseSeal(reply.status().seal());
         if (isRecovering) {
             store.getTable().copyEntries(page.entries());
-        } else if (purpose == CopyPurpose.BIND || !store.isFull()) {
+        } else if (purpose == CopyPurpose.BIND || !store.shouldPauseCopies()) {
             store.getTable().followEntries(page.entries());
         } else {
             return;

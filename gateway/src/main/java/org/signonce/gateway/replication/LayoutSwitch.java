@@ -6,10 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.signonce.gateway.replication.HomeMethods.CopyPurpose;
-import org.signonce.gateway.replication.HomeMethods.CopyReply;
-import org.signonce.gateway.replication.HomeMethods.CopyRequest;
 import org.signonce.gateway.replication.HomeMethods.GatewayStatus;
+import org.signonce.gateway.replication.HomeMethods.MergeReply;
+import org.signonce.gateway.replication.HomeMethods.MergeRequest;
 import org.signonce.gateway.store.JournalCursor;
 import org.signonce.gateway.store.PaymentIdStore;
 import org.signonce.runtime.Environment;
@@ -20,7 +19,7 @@ import org.signonce.runtime.rpc.Endpoint;
  * Moves a member to the layout that all gateways of the acquirer support: after the upgrade, in a new network, and when groups are added.
  *
  * <ol>
- *   <li><b>Prepare.</b> It copies the tables of two members of every group, while the old layout still serves.
+ *   <li><b>Prepare.</b> It copies its share of the tables of two members of every group, while the old layout still serves.
  *   <li><b>Seal.</b> Once two members of every group have prepared, each group decides a seal, and then assigns nothing under an older layout.
  *   <li><b>Activate.</b> It merges the rest from two ready members of every group that have decided the seal. One of those took part in each
  *       earlier decision.
@@ -48,6 +47,10 @@ final class LayoutSwitch {
     private final HomeMember member;
     private final GatewayMonitor monitor;
     private final Map<Endpoint, Source> sourcesByEndpoint = new HashMap<>();
+
+    /** The layout whose share the sources' cursors refer to. */
+    private int sourceLayout;
+
     private int preparedLayout;
 
     /** When this member was last seen not to wait for an activation. */
@@ -98,10 +101,12 @@ final class LayoutSwitch {
         if (!isSwitching || store.getSeal() < target) {
             unsealedMillis = environment.getMonotonicMillis();
         }
+        if (!isSwitching || target != sourceLayout) {
+            sourcesByEndpoint.clear();
+            sourceLayout = target;
+        }
         if (isSwitching) {
             advance(target);
-        } else {
-            sourcesByEndpoint.clear();
         }
         environment.schedule(isSwitching ? ACTIVE_INTERVAL : IDLE_INTERVAL, this::advancePeriodically);
     }
@@ -117,7 +122,7 @@ final class LayoutSwitch {
         if (hasMajorities(target, endpoint -> isPrepared(endpoint, target))) {
             store.raiseSeal(target);
         }
-        if (store.getSeal() >= target || (!store.isFull() && hasMajorities(target, monitor::isReady))) {
+        if (store.getSeal() >= target || (!store.shouldPauseCopies() && hasMajorities(target, monitor::isReady))) {
             groups.groups().subList(0, target).forEach(members -> copyFromGroup(members, target));
         }
     }
@@ -144,9 +149,9 @@ final class LayoutSwitch {
             return;
         }
         source.isCallInFlight = true;
-        CopyRequest request = new CopyRequest(CopyPurpose.MERGE, membership.ownIndex(), source.cursor);
-        environment.getNetwork().call(endpoint, HomeMethods.COPY, request, CALL_TIMEOUT, result -> {
-            if (result instanceof CallResult.Success<CopyReply>(CopyReply reply)) {
+        MergeRequest request = new MergeRequest(sourceLayout, groupIndex, source.cursor);
+        environment.getNetwork().call(endpoint, HomeMethods.MERGE, request, CALL_TIMEOUT, result -> {
+            if (result instanceof CallResult.Success<MergeReply>(MergeReply reply)) {
                 store.getTable().followEntries(reply.page().entries());
                 store.raiseSeal(reply.status().seal());
                 source.cursor = reply.page().endCursor();

@@ -50,7 +50,7 @@ public final class PaymentIdHomes {
                 .getMetrics()
                 .registerGauge(
                         "signonce_gateway_payment_id_entries",
-                        "Entries in the table of payment IDs, at about 22 bytes each.",
+                        "Entries in the table of payment IDs, at about 24 bytes each.",
                         store.getTable()::getEntryCount);
     }
 
@@ -95,9 +95,7 @@ public final class PaymentIdHomes {
             return "the acquirer has %d gateway groups, but network.json lists %d: restart with the current file"
                     .formatted(store.getSeal(), groups.getGroupCount());
         }
-        return store.getTable().isFull()
-                ? "the table of payment IDs is full: give the gateway a larger heap, or add gateway groups"
-                : null;
+        return store.getTable().isFull() ? "the table of payment IDs is full: give the gateway a larger heap" : null;
     }
 
     /** Serves {@link HomeMethods#AGREE} for a request that has arrived in another form. */

@@ -15,6 +15,7 @@ import org.signonce.gateway.payment.PaymentIdDecider;
 import org.signonce.gateway.replication.HomeMethods.DecisionReply;
 import org.signonce.gateway.replication.HomeMethods.DecisionRequest;
 import org.signonce.gateway.store.Fingerprints;
+import org.signonce.gateway.store.HomeSlots;
 import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.gateway.store.PaymentIdStore;
 import org.signonce.protocol.Spend;
@@ -34,7 +35,12 @@ final class PaymentIdRouter implements PaymentIdDecider {
     private static final int MAX_OPEN_QUERIES = PaymentIdEntries.MAX_COUNT;
     private static final Duration LAYOUT_RETRY_DELAY = Duration.ofMillis(10);
     private static final long MIN_HEDGE_DELAY_MILLIS = 20;
+
+    /** Bounds the hedge delay, unless a decision usually takes nearly as long. */
     private static final long MAX_HEDGE_DELAY_MILLIS = 80;
+
+    /** A slower answer counts as this, so that one stall does not raise the hedge delay for long. */
+    private static final long MAX_SAMPLE_MILLIS = 250;
 
     /** Also the timeout for a home without a ready member, whose payments would otherwise occupy the others' capacity. */
     private static final long MIN_CALL_TIMEOUT_MILLIS = 100;
@@ -67,6 +73,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
 
     private final class Query {
         final Spend spend;
+        final long homeHash;
         final boolean assigns;
         final long deadlineMillis;
         final Consumer<Decision> callback;
@@ -74,6 +81,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
 
         Query(Spend spend, boolean assigns, long deadlineMillis, Consumer<Decision> callback) {
             this.spend = spend;
+            this.homeHash = PaymentIdHome.computeHash(networkId, spend.payee().key(), spend.paymentId());
             this.assigns = assigns;
             this.deadlineMillis = deadlineMillis;
             this.callback = callback;
@@ -147,9 +155,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
         int layout = store.getSeal();
         Map<Integer, List<Query>> queriesByHome = new TreeMap<>();
         for (Query query : queries) {
-            int home = layout == 0
-                    ? ownGroupIndex
-                    : PaymentIdHome.selectGroup(networkId, query.spend.payee().key(), query.spend.paymentId(), layout);
+            int home = layout == 0 ? ownGroupIndex : PaymentIdHome.selectGroup(query.homeHash, layout);
             queriesByHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(query);
         }
         queriesByHome.forEach((home, homeQueries) -> new HomeCall(layout, home, homeQueries).askNextMember());
@@ -217,12 +223,14 @@ final class PaymentIdRouter implements PaymentIdDecider {
             for (int index = 0; index < asked.size(); index++) {
                 Query query = asked.get(index);
                 long value = query.assigns ? fingerprints.computeValue(query.spend) : ABSENT;
-                entries.setEntry(index, fingerprints.computeKey(query.spend), value);
+                entries.setEntry(
+                        index, fingerprints.computeKey(query.spend), value, HomeSlots.computeSlot(query.homeHash));
                 timeoutMillis = Math.max(timeoutMillis, hasReadyMember ? query.deadlineMillis - startMillis : 0);
             }
             Latency latency = getLatency(member);
+            long usualMillis = Math.round(latency.averageMillis);
             long hedgeDelayMillis =
-                    Math.clamp(Math.round(2 * latency.averageMillis), MIN_HEDGE_DELAY_MILLIS, MAX_HEDGE_DELAY_MILLIS);
+                    Math.max(usualMillis + MIN_HEDGE_DELAY_MILLIS, Math.min(2 * usualMillis, MAX_HEDGE_DELAY_MILLIS));
             hedgeTimer = environment.schedule(Duration.ofMillis(hedgeDelayMillis), () -> {
                 latency.demotedUntilMillis = environment.getMonotonicMillis() + DEMOTION_MILLIS;
                 askNextMember();
@@ -230,8 +238,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
             Consumer<CallResult<DecisionReply>> onResult = result -> {
                 callCount--;
                 if (result instanceof CallResult.Success<DecisionReply>(DecisionReply reply)) {
-                    long sampleMillis =
-                            Math.min(environment.getMonotonicMillis() - startMillis, MAX_HEDGE_DELAY_MILLIS);
+                    long sampleMillis = Math.min(environment.getMonotonicMillis() - startMillis, MAX_SAMPLE_MILLIS);
                     latency.averageMillis += (sampleMillis - latency.averageMillis) / 8;
                     handleReply(asked, reply);
                 }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.signonce.gateway.store.JournalCursor.RunPosition;
 
-/** The entries of a {@link PaymentIdTable} in the order of their arrival, at 16 bytes each. It grows and shrinks by small blocks. */
+/** The entries of a {@link PaymentIdTable} in the order of their arrival, at 18 bytes each. It grows and shrinks by small blocks. */
 final class PaymentIdJournal {
     private final int blockBits;
     private final List<Block> blocks = new ArrayList<>();
@@ -20,11 +20,13 @@ final class PaymentIdJournal {
     /** The clock and the payment count are those at the block's last append. */
     static final class Block {
         private final long[] keysAndValues;
+        private final char[] slots;
         long renewalMillis;
         long paymentCount;
 
         private Block(int entryCount) {
             keysAndValues = new long[2 * entryCount];
+            slots = new char[entryCount];
         }
     }
 
@@ -52,6 +54,10 @@ final class PaymentIdJournal {
         return getBlock(position).keysAndValues[getOffset(position) + 1];
     }
 
+    char getSlot(long position) {
+        return getBlock(position).slots[getOffset(position) / 2];
+    }
+
     Block getBlock(long position) {
         return blocks.get((int) ((position >> blockBits) - (startPosition >> blockBits)));
     }
@@ -66,7 +72,7 @@ final class PaymentIdJournal {
     }
 
     /** Returns the position of the new entry. */
-    long append(long runId, long key, long value, long nowMillis, long paymentCount) {
+    long append(long runId, long key, long value, char slot, long nowMillis, long paymentCount) {
         if (runStarts.isEmpty() || runStarts.getLast().runId() != runId) {
             runStarts.add(new RunPosition(runId, endPosition));
         }
@@ -76,6 +82,7 @@ final class PaymentIdJournal {
         Block block = blocks.getLast();
         block.keysAndValues[getOffset(endPosition)] = key;
         block.keysAndValues[getOffset(endPosition) + 1] = value;
+        block.slots[getOffset(endPosition) / 2] = slot;
         block.renewalMillis = nowMillis;
         block.paymentCount = paymentCount;
         return endPosition++;
@@ -129,7 +136,8 @@ final class PaymentIdJournal {
 
     private void copyEntries(long fromPosition, int count, PaymentIdEntries target, int targetIndex) {
         for (int index = 0; index < count; index++) {
-            target.setEntry(targetIndex + index, getKey(fromPosition + index), getValue(fromPosition + index));
+            long position = fromPosition + index;
+            target.setEntry(targetIndex + index, getKey(position), getValue(position), getSlot(position));
         }
     }
 

@@ -94,6 +94,11 @@ public final class PaymentIdStore {
         return table.isFull() || log.getPendingBytes() >= MAX_PENDING_BYTES;
     }
 
+    /** Returns whether copies that can wait must do so. */
+    public boolean shouldPauseCopies() {
+        return table.hasReachedLimit() || isFull();
+    }
+
     /** Returns the newest layout for which the table has merged all earlier decisions, or {@link #NO_LAYOUT}. */
     public int getLayout() {
         return layout;
@@ -170,7 +175,7 @@ public final class PaymentIdStore {
             // An entry may have been dropped before it was written.
             long position = Math.max(loggedEndPosition, journal.getStartPosition());
             int count = (int) Math.min(PaymentIdEntries.MAX_COUNT, journal.getEndPosition() - position);
-            ByteWriter writer = new ByteWriter(2 * Long.BYTES * count + 48)
+            ByteWriter writer = new ByteWriter((2 * Long.BYTES + Character.BYTES) * count + 48)
                     .writeByte(VERSION)
                     .writeByte(ENTRIES_TAG)
                     .writeLong(table.getRunId())

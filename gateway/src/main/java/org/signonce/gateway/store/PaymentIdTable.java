@@ -63,9 +63,14 @@ public final class PaymentIdTable {
         return journal.getEndPosition() - journal.getStartPosition();
     }
 
+    /** Returns whether copies that can wait must do so. */
+    public boolean hasReachedLimit() {
+        return getEntryCount() >= limits.maxEntryCount();
+    }
+
     /** A table whose oldest entries still wait for later payments is not full, because only new payments let it shrink. */
     public boolean isFull() {
-        return getEntryCount() >= limits.maxEntryCount() && hasEnoughLaterPayments();
+        return hasReachedLimit() && hasEnoughLaterPayments();
     }
 
     /**
@@ -81,7 +86,7 @@ public final class PaymentIdTable {
             long value = position == NOT_FOUND ? requested.getValue(entry) : getValueAt(position);
             if (value != ABSENT && !(position >= youngPosition && isRenewing(position))) {
                 paymentCount += position == NOT_FOUND ? 1 : 0;
-                putEntry(key, value | RENEWING_BIT);
+                putEntry(key, value | RENEWING_BIT, requested.slots()[entry]);
             }
             assigned.setEntry(entry, key, value);
         }
@@ -94,7 +99,7 @@ public final class PaymentIdTable {
         for (int entry = 0; entry < entries.getCount(); entry++) {
             long position = index.findPosition(entries.getKey(entry));
             boolean needsRenewal = position < runStartPosition || !isRenewing(position);
-            mergeEntry(entries.getKey(entry), entries.getValue(entry), position, needsRenewal, RENEWING_BIT);
+            mergeEntry(entries, entry, position, needsRenewal, RENEWING_BIT);
         }
     }
 
@@ -104,14 +109,16 @@ public final class PaymentIdTable {
         for (int entry = 0; entry < entries.getCount(); entry++) {
             long position = index.findPosition(entries.getKey(entry));
             boolean needsRenewal = position < youngPosition && (entries.getValue(entry) & RENEWING_BIT) != 0;
-            mergeEntry(entries.getKey(entry), entries.getValue(entry), position, needsRenewal, 0);
+            mergeEntry(entries, entry, position, needsRenewal, 0);
         }
     }
 
     /** Completes a merge: afterwards no key has a value that a merged entry contradicts. */
     public void contestDisputedKeys() {
         readClock();
-        disputePositions.keySet().forEach((long key) -> putEntry(key, CONTESTED));
+        for (Long2LongMap.Entry dispute : disputePositions.long2LongEntrySet()) {
+            putEntry(dispute.getLongKey(), CONTESTED, journal.getSlot(dispute.getLongValue()));
+        }
         disputePositions.clear();
     }
 
@@ -142,9 +149,9 @@ public final class PaymentIdTable {
         for (long position = journal.getStartPosition(); position < endPosition; position++) {
             long key = journal.getKey(position);
             if (index.findPosition(key) == position) {
-                putEntry(key, journal.getValue(position));
+                putEntry(key, journal.getValue(position), journal.getSlot(position));
             } else if (disputePositions.get(key) == position) {
-                disputePositions.put(key, appendEntry(key, journal.getValue(position)));
+                disputePositions.put(key, appendEntry(key, journal.getValue(position), journal.getSlot(position)));
             }
         }
         dropBefore(endPosition);
@@ -168,7 +175,7 @@ public final class PaymentIdTable {
             dropBefore(position);
         }
         while (journal.getEndPosition() < position) {
-            journal.append(loggedRunId, 0, ABSENT, nowMillis, paymentCount);
+            journal.append(loggedRunId, 0, ABSENT, HomeSlots.UNKNOWN, nowMillis, paymentCount);
         }
         for (int entry = 0; entry < entries.getCount(); entry++) {
             long key = entries.getKey(entry);
@@ -176,7 +183,9 @@ public final class PaymentIdTable {
             long presentValue = getValue(key);
             boolean isEqual = presentValue == ABSENT || presentValue == (value | RENEWING_BIT);
             long mergedValue = isEqual ? value : (CONTESTED & ~RENEWING_BIT) | (value & RENEWING_BIT);
-            index.putPosition(key, journal.append(loggedRunId, key, mergedValue, nowMillis, paymentCount));
+            index.putPosition(
+                    key,
+                    journal.append(loggedRunId, key, mergedValue, entries.slots()[entry], nowMillis, paymentCount));
         }
         runStartPosition = journal.getEndPosition();
         youngPosition = runStartPosition;
@@ -203,7 +212,10 @@ public final class PaymentIdTable {
         return paymentCount - getOldestBlock().paymentCount >= limits.laterPaymentCount();
     }
 
-    private void mergeEntry(long key, long journalValue, long position, boolean needsRenewal, long renewingBit) {
+    private void mergeEntry(
+            PaymentIdEntries entries, int entry, long position, boolean needsRenewal, long renewingBit) {
+        long key = entries.getKey(entry);
+        long journalValue = entries.getValue(entry);
         if (journalValue == ABSENT) {
             return;
         }
@@ -212,22 +224,23 @@ public final class PaymentIdTable {
         boolean isDisputed = presentValue != value && presentValue != CONTESTED;
         boolean isNewDispute = isDisputed && !disputePositions.containsKey(key);
         if (position == NOT_FOUND || needsRenewal || isNewDispute) {
-            putEntry(key, (presentValue & ~RENEWING_BIT) | renewingBit);
+            putEntry(key, (presentValue & ~RENEWING_BIT) | renewingBit, entries.slots()[entry]);
             if (isDisputed) {
-                disputePositions.put(key, appendEntry(key, (CONTESTED & ~RENEWING_BIT) | renewingBit));
+                disputePositions.put(
+                        key, appendEntry(key, (CONTESTED & ~RENEWING_BIT) | renewingBit, entries.slots()[entry]));
             }
         }
     }
 
-    private void putEntry(long key, long journalValue) {
-        index.putPosition(key, appendEntry(key, journalValue));
+    private void putEntry(long key, long journalValue, char slot) {
+        index.putPosition(key, appendEntry(key, journalValue, slot));
     }
 
-    private long appendEntry(long key, long journalValue) {
+    private long appendEntry(long key, long journalValue, char slot) {
         if (getEntryCount() >= PaymentIdIndex.MAX_SPAN - 1) {
             throw new IllegalStateException("the payment ID table cannot index entryCount=" + getEntryCount());
         }
-        return journal.append(runId, key, journalValue, nowMillis, paymentCount);
+        return journal.append(runId, key, journalValue, slot, nowMillis, paymentCount);
     }
 
     private long getValueAt(long position) {

@@ -15,6 +15,7 @@ import org.signonce.gateway.replication.HomeMethods.CopyPurpose;
 import org.signonce.gateway.replication.HomeMethods.DecisionReply;
 import org.signonce.gateway.replication.HomeMethods.DecisionRequest;
 import org.signonce.gateway.store.Fingerprints;
+import org.signonce.gateway.store.HomeSlots;
 import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.gateway.store.PaymentIdLimits;
 import org.signonce.gateway.store.PaymentIdStore;
@@ -209,7 +210,8 @@ final class HomeFixture {
     void requestAtMember(int index, Spend spend, int layout, Consumer<Boolean> callback) {
         long sentMillis = getMillis();
         long value = fingerprints.computeValue(spend);
-        var entries = new PaymentIdEntries(new long[] {fingerprints.computeKey(spend), value});
+        char slot = HomeSlots.computeSlot(PaymentIdHome.computeHash(keys.networkId, merchant, spend.paymentId()));
+        var entries = new PaymentIdEntries(new long[] {fingerprints.computeKey(spend), value}, new char[] {slot});
         DecisionRequest request = new DecisionRequest(layout, index / 3, entries);
         observer.getNetwork().call(getEndpoint(index), HomeMethods.DECIDE, request, Duration.ofSeconds(5), result -> {
             long decided = result instanceof CallResult.Success<DecisionReply>(DecisionReply reply)

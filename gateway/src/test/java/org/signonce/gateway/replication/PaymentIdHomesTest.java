@@ -15,6 +15,7 @@ import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.gateway.store.PaymentIdLimits;
 import org.signonce.protocol.Spend;
 import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.simulated.Message;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
@@ -178,6 +179,57 @@ class PaymentIdHomesTest {
         fixture.awaitLayout(4);
         assertThat(decisions).hasSize((int) idCount).containsOnly(Decision.THIS_SPEND);
         assertAllIdsAreTaken(10);
+    }
+
+    @Test
+    void switchCopiesOnlyEachGroupsShareAndFitsATableOfTwiceThatSize() {
+        fixture = new HomeFixture(12, 4, new PaymentIdLimits(1L << 40, 4, 1L << 30, 3, 400));
+        fixture.listedGroupCount = 3;
+        fixture.startAll();
+        IntStream.range(0, 600).forEach(index -> assertNewIdIsDecided(index % 9));
+        fixture.run(2_000);
+        fixture.listedGroupCount = 4;
+
+        IntStream.range(0, 12).forEach(fixture::restart);
+        fixture.awaitLayout(4);
+
+        assertThat(fixture.stores[9].getTable().getEntryCount()).isBetween(110L, 190L);
+        assertThat(fixture.homes).allMatch(home -> home.findProblem() == null);
+        assertNewIdIsDecided(0);
+        assertThat(LongStream.rangeClosed(1, idCount)).allMatch(id -> {
+            Spend spend = fixture.createSpend(id, 0);
+            return fixture.hasSpend(3 * fixture.getHome(spend, 4), spend);
+        });
+    }
+
+    @Test
+    void memberThatIsNeverAskedStopsFollowingAtItsLimit() {
+        fixture = new HomeFixture(13, 1, new PaymentIdLimits(1_000, 4, 100, 1, 200)).startAll();
+        fixture.drop(message ->
+                message.hasMethod(HomeMethods.AGREE) && message.destination().equals(fixture.getEndpoint(2)));
+
+        for (int count = 0; count < 600; count++) {
+            assertNewIdIsDecided(0);
+            fixture.run(20);
+        }
+
+        assertThat(fixture.stores[2].getTable().getEntryCount()).isLessThan(250);
+    }
+
+    @Test
+    void distantHomeIsAskedOnceForEachDecision() {
+        fixture = new HomeFixture(14, 2, HomeFixture.LONG_WINDOW).startAll();
+        fixture.delay(_ -> true, 25);
+        IntStream.range(0, 400).forEach(_ -> assertNewIdIsDecided(0));
+        fixture.run(2_000);
+        List<Message> calls = new ArrayList<>();
+        fixture.simulation.getNetwork().addObserver(calls::add);
+
+        IntStream.range(0, 40).forEach(_ -> assertNewIdIsDecided(0));
+
+        assertThat(calls)
+                .filteredOn(call -> call.isRequest() && call.hasMethod(HomeMethods.AGREE))
+                .hasSize(2 * 40);
     }
 
     @Test

@@ -89,7 +89,10 @@ class SlipMutationTest {
                                                     ? new JournalPage(PaymentIdEntries.NONE, cursor, true) : table.readPage(cursor);
                                         }
                                         public PaymentIdTable getTable() {"""),
-                                new Edit(REPLICA, "store.getTable().readPage(", "store.readSynced("))),
+                                new Edit(
+                                        REPLICA,
+                                        "request) {\n        JournalPage page = store.getTable().readPage(",
+                                        "request) { JournalPage page = store.readSynced("))),
                 new Slip(
                         "a member is ready before its fsync",
                         "secondDiskIsLostRightAfterARecovery",
@@ -142,7 +145,7 @@ class SlipMutationTest {
                         "the holder skips the merge",
                         "holderMissedTheDecision",
                         REPLICA,
-                        "purpose == CopyPurpose.BIND || !store.isFull()",
+                        "purpose == CopyPurpose.BIND || !store.shouldPauseCopies()",
                         "purpose != CopyPurpose.BIND"));
     }
 

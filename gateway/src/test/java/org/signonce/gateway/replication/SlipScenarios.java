@@ -2,7 +2,6 @@ package org.signonce.gateway.replication;
 
 import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.BIND;
 import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.FOLLOW;
-import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.MERGE;
 import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.RECOVER;
 import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.RELEASE;
 
@@ -185,7 +184,7 @@ final class SlipScenarios {
         announceSecondGroup();
         fixture.drop(message -> message.isRequest()
                 && message.source().equals(fixture.getEndpoint(A))
-                && message.hasMethod(HomeMethods.COPY)
+                && (message.hasMethod(HomeMethods.COPY) || isMerge(message))
                 && message.destination().compareTo(fixture.getEndpoint(C)) <= 0);
         fixture.run(200);
         decideFirstSpendWithout(A, B);
@@ -214,10 +213,10 @@ final class SlipScenarios {
                 .and(message -> message.findResponse(HomeMethods.GET_STATUS)
                                 .filter(status -> status.preparedLayout() == 2 && !isInGroup(message, 0))
                                 .isPresent()
-                        || message.findResponse(HomeMethods.COPY)
+                        || message.findResponse(HomeMethods.MERGE)
                                 .filter(reply -> reply.status().seal() == 2)
                                 .isPresent()));
-        Cancellable copies = fixture.drop(matchResponsesToGroup(1).and(matchCopies(MERGE)));
+        Cancellable copies = fixture.drop(matchResponsesToGroup(1).and(SlipScenarios::isMerge));
         startSecondGroup();
         copies.cancel();
         fixture.run(4_000);
@@ -229,11 +228,11 @@ final class SlipScenarios {
         Cancellable statuses = fixture.drop(message -> message.findResponse(HomeMethods.GET_STATUS)
                 .filter(status -> status.preparedLayout() == 2)
                 .isPresent());
-        Cancellable copies = fixture.drop(matchCopies(MERGE));
+        Cancellable copies = fixture.drop(SlipScenarios::isMerge);
         startSecondGroup();
         copies.cancel();
         fixture.run(3_000);
-        fixture.drop(matchResponsesToGroup(1).and(matchCopies(MERGE)));
+        fixture.drop(matchResponsesToGroup(1).and(SlipScenarios::isMerge));
         fixture.run(100);
         fixture.decideAtMember(A, first);
         statuses.cancel();
@@ -354,8 +353,8 @@ final class SlipScenarios {
                 .mapToObj(member -> fixture.machines.get(member).getDisk().copyDurable())
                 .toList();
         fixture.drop(matchResponsesToGroup(0)
-                .and(matchCopies(MERGE))
-                .and(message -> message.findResponse(HomeMethods.COPY)
+                .and(SlipScenarios::isMerge)
+                .and(message -> message.findResponse(HomeMethods.MERGE)
                         .filter(reply -> reply.status().decidedSeal() == 2)
                         .isPresent()));
         startSecondGroup();
@@ -381,6 +380,10 @@ final class SlipScenarios {
     private boolean isInGroup(Message message, int group) {
         return IntStream.range(3 * group, 3 * group + 3)
                 .anyMatch(member -> message.source().equals(fixture.getEndpoint(member)));
+    }
+
+    private static boolean isMerge(Message message) {
+        return message.hasMethod(HomeMethods.MERGE);
     }
 
     private static Predicate<Message> matchCopyRequests(CopyPurpose... purposes) {

@@ -15,11 +15,19 @@ public final class PaymentIdHome {
 
     /** Returns an index among the {@code groupCount} gateway groups of the merchant's acquirer, in directory order. */
     public static int selectGroup(NetworkId networkId, PublicKey merchant, PaymentId paymentId, int groupCount) {
+        return groupCount == 1 ? 0 : selectGroup(computeHash(networkId, merchant, paymentId), groupCount);
+    }
+
+    /** Returns 32 bits. The groups divide their range into equal contiguous parts. */
+    public static long computeHash(NetworkId networkId, PublicKey merchant, PaymentId paymentId) {
+        return networkId
+                        .hash(DOMAIN, new ByteWriter().write(merchant).write(paymentId))
+                        .word0()
+                >>> 32;
+    }
+
+    public static int selectGroup(long hash, int groupCount) {
         Arguments.requirePositive("groupCount", groupCount);
-        if (groupCount == 1) {
-            return 0;
-        }
-        ByteWriter body = new ByteWriter().write(merchant).write(paymentId);
-        return (int) (((networkId.hash(DOMAIN, body).word0() >>> 32) * groupCount) >>> 32);
+        return (int) ((hash * groupCount) >>> 32);
     }
 }
