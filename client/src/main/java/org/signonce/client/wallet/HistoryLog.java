@@ -95,13 +95,13 @@ final class HistoryLog {
     }
 
     /** Adds a transfer that the ledger has paid, in place of a failed spend of its request. Completes with whether it was missing. */
-    CompletableFuture<Boolean> appendPaidTransfer(Spend spend) {
+    CompletableFuture<Boolean> appendPaidTransfer(Spend spend, long timeMillis) {
         return findTransfer(spend.paymentId())
                 .map(read -> read.thenApply(record -> record.entry().state() != HistoryEntry.State.COMPLETED))
                 .orElseGet(() -> CompletableFuture.completedFuture(true))
                 .thenApply(isMissing -> {
                     if (isMissing) {
-                        writeRecord(Key.ofTransfer(spend.paymentId()), HistoryRecord.ofRestoredTransfer(spend));
+                        writeRecord(Key.ofTransfer(spend.paymentId()), HistoryRecord.ofForeignSpend(spend, timeMillis));
                     }
                     return isMissing;
                 });

@@ -40,13 +40,13 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
                 spend);
     }
 
-    /** Only answers a repeated request. It names no counterparty, which keeps it out of the listing. */
-    static HistoryRecord ofRestoredTransfer(Spend spend) {
+    /** A paid spend that another store of the key has signed. The missing counterparty marks it; see {@link #toListedEntry}. */
+    static HistoryRecord ofForeignSpend(Spend spend, long timeMillis) {
         return new HistoryRecord(
                 new HistoryEntry(
-                        HistoryEntry.Kind.TRANSFER_SENT,
+                        spend.isMerchantPayment() ? HistoryEntry.Kind.PAYMENT : HistoryEntry.Kind.TRANSFER_SENT,
                         spend.id(),
-                        0,
+                        timeMillis,
                         spend.amount(),
                         null,
                         HistoryEntry.State.COMPLETED,
@@ -93,10 +93,24 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
                 spend);
     }
 
-    /** Returns false for a merge, a renewal or a restored transfer. */
+    HistoryEntry toListedEntry() {
+        return spend == null
+                ? entry
+                : new HistoryEntry(
+                        entry.kind(),
+                        entry.id(),
+                        entry.timeMillis(),
+                        entry.amount(),
+                        spend.payee().key(),
+                        entry.state(),
+                        entry.refundedAmount());
+    }
+
+    /** Returns false for a merge, a renewal, and a foreign transfer that version 0.4.0 stored without a time. */
     boolean isListed() {
         return spend == null
                 || entry.kind() == HistoryEntry.Kind.PAYMENT
-                || (entry.counterparty() != null && !spend.owner().equals(entry.counterparty()));
+                || ((entry.counterparty() != null || entry.timeMillis() > 0)
+                        && !spend.owner().equals(spend.payee().key()));
     }
 }

@@ -26,7 +26,6 @@ final class TransferRestorer {
     private CompletableFuture<Boolean> lastRead = CompletableFuture.completedFuture(true);
     private CompletableFuture<Void> lastReadTimeout = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> pendingRecords = CompletableFuture.completedFuture(null);
-    private boolean hasStarted;
 
     /** A checkpoint holds every tracked spend, so a short read of the wallet's own spends writes none. */
     private boolean needsCheckpoint;
@@ -38,18 +37,14 @@ final class TransferRestorer {
     }
 
     /**
-     * Call this at the end of a refresh. The result never fails. It waits briefly for the first read, so that a wallet that has
-     * refreshed can send without the ledger.
+     * Call this at the end of a refresh. The result never fails. It waits briefly for the read, so that a wallet that has
+     * refreshed can send without the ledger, and lists what other stores have paid.
      */
     CompletableFuture<?> startRead() {
         if (!state.mayLackTransfers() || !lastRead.isDone()) {
             return CompletableFuture.completedFuture(null);
         }
         beginRead(/* followsRefresh= */ true);
-        if (hasStarted) {
-            return CompletableFuture.completedFuture(null);
-        }
-        hasStarted = true;
         return awaitReadOrTimeout();
     }
 
@@ -143,9 +138,11 @@ final class TransferRestorer {
 
     private void restoreSpend(Spend spend) {
         OpenSpend open = state.openSpends.get(spend.paymentId());
+        long timeMillis = context.store().clock.estimateTimeMillis(context.environment());
         if (spend.isMerchantPayment()) {
             if (!context.store().hasPaid(spend.payee().key(), spend.paymentId())) {
                 needsCheckpoint = true;
+                context.store().history.appendRecord(HistoryRecord.ofForeignSpend(spend, timeMillis));
                 state.recentInvoices.add(
                         state.computeInvoiceDigest(spend.payee().key(), spend.paymentId()));
             }
@@ -157,7 +154,7 @@ final class TransferRestorer {
                     pendingRecords,
                     context.store()
                             .history
-                            .appendPaidTransfer(spend)
+                            .appendPaidTransfer(spend, timeMillis)
                             .thenAccept(isMissing -> state.lacksEarlierTransfers |= isMissing));
         }
     }

@@ -52,6 +52,6 @@ record WalletHistory(WalletContext context) {
     }
 
     static List<HistoryEntry> listEntries(List<HistoryRecord> records) {
-        return records.stream().map(HistoryRecord::entry).toList();
+        return records.stream().map(HistoryRecord::toListedEntry).toList();
     }
 }

@@ -2,6 +2,7 @@ package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.wallet.HistoryEntry;
 import org.signonce.client.wallet.Payout;
 import org.signonce.client.wallet.Transfer;
 import org.signonce.protocol.Lock;
@@ -139,6 +141,26 @@ class WalletCopyTest {
         assertThatThrownBy(() -> sendOrder(copy, 400)).isInstanceOf(CallFailedException.class);
         loss.cancel();
         assertIsRepetition(sendOrder(copy, 400), first);
+    }
+
+    @Test
+    void historyListsWhatAnotherDeviceHasPaidAndSwept() {
+        original.fundLocks(1_000).payAccepted(100);
+        Shop.Device restored = shop.restoreWallet(original.key, Shop.MANUAL);
+        shop.await(restored.wallet.refresh());
+        restored.payAccepted(200);
+        shop.await(restored.wallet.sweep(recipient));
+
+        for (int openingCount = 0; openingCount < 2; openingCount++) {
+            assertThat(shop.await(original.wallet.fetchHistory(10)))
+                    .extracting(HistoryEntry::kind, HistoryEntry::amount, HistoryEntry::counterparty)
+                    .containsExactlyInAnyOrder(
+                            tuple(HistoryEntry.Kind.TOP_UP, 1_000L, null),
+                            tuple(HistoryEntry.Kind.PAYMENT, 100L, recipient),
+                            tuple(HistoryEntry.Kind.PAYMENT, 200L, recipient),
+                            tuple(HistoryEntry.Kind.TRANSFER_SENT, 700L, recipient));
+            original.restartAfterPowerLoss();
+        }
     }
 
     @Test
