@@ -380,7 +380,8 @@ public final class PaymentService {
             admission.recordOutcome(attempt.permit, outcome, nowMillis);
         }
         if (outcome.code() == RefusalCode.CONFLICT
-                && (attempt.voteRefusal == null || !attempt.voteRefusal.isReleased())) {
+                && attempt.voteRefusal != null
+                && attempt.voteRefusal.namesOtherSpend()) {
             conflicts.addSpend(attempt.request.payment().spend());
         }
         if (outcome.isAccepted()) {

@@ -7,7 +7,7 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
 
 /**
- * Fingerprints of the coins whose spends were last refused as conflicts. Every gateway derives the same one for all retries
+ * Fingerprints of the coins whose spends last conflicted with another spend. Every gateway derives the same one for all retries
  * of a spend and for its rivals, so the console can count a double spend once. They are too short to identify a lock.
  */
 final class RecentConflicts {

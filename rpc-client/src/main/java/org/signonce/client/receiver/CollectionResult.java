@@ -31,7 +31,7 @@ public sealed interface CollectionResult<T extends CertificateRequest> {
      * @param finalRefusalCount how many operators gave a refusal that is not retryable
      * @param isProven whether k unconvicted operators each named another spend of its coins or a reversal mark. More than n - k of
      *     them are honest, so the spend is reversed or never has a certificate. Without this, it may have one from an earlier attempt.
-     * @param isReleased whether operators named a release of its coins, and none named a spend
+     * @param namesOtherSpend whether an operator named another spend of its coins. Any other conflict may be with their release.
      * @param answeredMembers the committee indexes of the operators that voted or gave a refusal that is not retryable
      */
     record Refused<T extends CertificateRequest>(
@@ -39,7 +39,7 @@ public sealed interface CollectionResult<T extends CertificateRequest> {
             RefusalCode code,
             int finalRefusalCount,
             boolean isProven,
-            boolean isReleased,
+            boolean namesOtherSpend,
             MemberSet answeredMembers)
             implements CollectionResult<T> {
         /** Creates a refusal for which no operator was asked. */

@@ -240,7 +240,6 @@ final class VoteRound<T extends CertificateRequest> {
             if (namedId != null || refused.code() == RefusalCode.REVERSED) {
                 tally.addContradictor(member);
             }
-            tally.hasNamedRelease |= Statement.RELEASED.equals(namedId);
             tally.hasNamedSpend |= namedId != null && !Statement.RELEASED.equals(namedId);
             tally.addRefusal(member, refused.code());
         }

@@ -19,7 +19,6 @@ final class VoteTally<T extends CertificateRequest> {
     final List<RefusalCode> finalRefusals = new ArrayList<>(0);
 
     boolean hasConflict;
-    boolean hasNamedRelease;
     boolean hasNamedSpend;
     int reportedVoteCount;
     boolean isConflictReported;
@@ -117,7 +116,7 @@ final class VoteTally<T extends CertificateRequest> {
                 code,
                 getFinalRefusers().size(),
                 isProven,
-                hasNamedRelease && !hasNamedSpend,
+                hasNamedSpend,
                 getVoters().union(getFinalRefusers()));
     }
 
