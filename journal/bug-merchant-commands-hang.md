@@ -6,4 +6,4 @@
 
 **Fix.** Each read has a timeout. After 15 s a JSON request moves to the next gateway. A report may wait 90 s for the ledger, so its download exits with 3 after 120 s.
 
-**Cost.** None. **Test.** `TimedInputStreamTest`.
+**Cost.** None. **Test.** `ApiClientTest`. Since 0.5.0 the socket timeout of Apache HttpClient replaces the wrapper; the JDK client also tried only one address of a name.

@@ -51,3 +51,9 @@ A response had 120 s between two completed writes. Linux completes a write only 
 client that read 6 kB/s was cut off after 30,070 of 50,000 rows. Measuring acknowledged bytes would only move the limit, since the client's
 kernel also opens its window in large steps. The timeout only protected the 32 query slots. So a stream now has no timeout, and one without
 progress for 120 s is aborted only when another query needs its slot. `TCP_NOTSENT_LOWAT` makes the progress visible sooner.
+
+## Results
+
+With the NAT's timeout at 240 s, both terminals accept 24 of 24 taps after 250 idle seconds. With a timeout of 3 s, which defeats the
+keepalive, they also accept 24 of 24, whether the NAT drops or resets. With every connection of a two-group network forgotten after 2 s, also
+those between servers, a Java terminal's taps at intervals of 5 s succeed in 8 of 8 cases for either behavior.

@@ -1,10 +1,14 @@
 package org.signonce.cluster;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.Proxy;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.config.Json;
 
@@ -51,9 +55,26 @@ public final class NodeProbe {
 
     /** Returns the body of {@code /livez}, {@code /readyz}, {@code /status} or {@code /metrics}. */
     public static String fetchPage(NodeSpec node, String path) throws IOException {
-        var connection = (HttpURLConnection) node.resolveAdminUri(path).toURL().openConnection(Proxy.NO_PROXY);
+        URI uri = node.resolveAdminUri(path);
+        return fetchPage(uri, List.of(InetAddress.getAllByName(uri.toURL().getHost())));
+    }
+
+    /** Uses the first of {@code addresses} that takes a connection. The JDK's client would try only a name's first one. */
+    static String fetchPage(URI uri, List<InetAddress> addresses) throws IOException {
+        String authority = NetUtil.toSocketAddressString(
+                addresses.getFirst().getHostAddress(), uri.toURL().getPort());
+        var connection = (HttpURLConnection)
+                URI.create("http://" + authority + uri.getRawPath()).toURL().openConnection(Proxy.NO_PROXY);
         connection.setConnectTimeout(TIMEOUT_MILLIS);
         connection.setReadTimeout(TIMEOUT_MILLIS);
+        try {
+            connection.connect();
+        } catch (IOException exception) {
+            if (addresses.size() == 1) {
+                throw exception;
+            }
+            return fetchPage(uri, addresses.subList(1, addresses.size()));
+        }
         try (InputStream body = connection.getInputStream()) {
             return new String(body.readAllBytes(), StandardCharsets.UTF_8);
         } finally {

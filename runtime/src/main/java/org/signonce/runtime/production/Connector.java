@@ -1,5 +1,6 @@
 package org.signonce.runtime.production;
 
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import java.net.Inet4Address;
 import java.net.InetAddress;
@@ -95,7 +96,16 @@ final class Connector {
             }
             return;
         }
-        var socket = new ClientSocket(eventLoop, address, this::handleHandshake, this::handleFailure);
+        ClientSocket socket;
+        try {
+            socket = new ClientSocket(eventLoop, address, this::handleHandshake, this::handleFailure);
+        } catch (ChannelException exception) {
+            // The process has no free descriptor.
+            untriedAddresses.clear();
+            failures.add(exception.toString());
+            startNextAttempt();
+            return;
+        }
         attempts.add(socket);
         if (!untriedAddresses.isEmpty()) {
             attemptTimer = eventLoop.schedule(ATTEMPT_DELAY, () -> {
@@ -110,6 +120,10 @@ final class Connector {
     }
 
     private void connectSocket(ClientSocket socket) {
+        if (!socket.channel.isOpen()) {
+            socket.closeConnection("the socket was closed before it could connect");
+            return;
+        }
         try {
             socket.initializeChannel(tlsContexts.getClientContext(endpoint.organization()));
         } catch (SSLException exception) {
