@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -146,11 +147,56 @@ class OutboxFaultTest {
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+    void noSingleGatewayStopsAGroupWithTwoSites(int failedIndex, boolean isPaused) {
+        GatewayFixture fixture = new GatewayFixture(5, Map.of("member_sites", List.of("east", "west", "east")));
+        Payer payer = fixture.createPayer();
+        SimulatedMachine failed = fixture.gatewayMachines.get(failedIndex);
+        if (isPaused) {
+            failed.pause();
+        } else {
+            failed.kill();
+        }
+
+        for (int batch = 0; batch < 5; batch++) {
+            for (int distance = 1; distance <= 2; distance++) {
+                assertThat(fixture.submitPayment(
+                                (failedIndex + distance) % 3, fixture.createRequest(payer.signPayment())))
+                        .isEqualTo(PaymentOutcome.ACCEPTED);
+            }
+            fixture.runBatches(1);
+        }
+    }
+
+    @Test
+    void certificateThatOneSiteAcceptsAloneSurvivesTheLossOfThatSite() {
+        GatewayFixture fixture = new GatewayFixture(5, Map.of("member_sites", List.of("east", "east", "west")));
+        Payment payment = fixture.createPayer().signPayment();
+        fixture.gatewayMachines.get(2).kill();
+        fixture.simulation
+                .getNetwork()
+                .delayMessages(
+                        message -> message.isRequest() && message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES),
+                        Duration.ofMillis(50));
+        long startNanos = fixture.simulation.getNowNanos();
+        assertThat(fixture.submitPayment(payment).isAccepted()).isTrue();
+        assertThat(Duration.ofNanos(fixture.simulation.getNowNanos() - startNanos))
+                .isGreaterThan(Duration.ofMillis(50));
+
+        fixture.gatewayMachines.subList(0, 2).forEach(SimulatedMachine::kill);
+        fixture.runBatches(10);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
+    }
+
+    /** A ledger partition has a node in each site, so it gives no receipt either. */
     @Test
     void siteThatReachesNoOtherRefusesBeforeItAsksForVotes() {
         GatewayFixture fixture = new GatewayFixture(5, Map.of("member_sites", List.of("east", "east", "west")));
         Payer payer = fixture.createPayer();
         fixture.gatewayMachines.get(2).kill();
+        fixture.stopLedger();
         assertThat(fixture.submitPayment(payer.signPayment()).isAccepted()).isFalse();
         fixture.runBatches(3);
         int voteCount = fixture.countRequestedVotes();

@@ -2,7 +2,9 @@ package org.signonce.gateway.outbox;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -44,6 +46,7 @@ public final class Outbox {
     private final long takeoverDelayMillis;
     private final List<Endpoint> peers;
     private final OutboxRebuilder rebuilder;
+    private final Map<RecordId, Consumer<Boolean>> receiptCallbacks = new HashMap<>();
     private @Nullable Processor processor;
     private long incarnation;
     private long nextSequence = FINISHED_SEQUENCE + 1;
@@ -134,7 +137,7 @@ public final class Outbox {
     public OutboxEntry appendRetained(int route, byte[] payload, Consumer<Boolean> callback) {
         OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, route, 0, payload);
         OutboxEntry entry = store.appendOwn(record, false);
-        store.awaitDurable(replicator.replicate(record, callback));
+        store.awaitDurable(replicator.replicate(record, onReceipt -> onReceipt.accept(false), callback));
         return entry;
     }
 
@@ -146,12 +149,31 @@ public final class Outbox {
         if (isSpilled && ownSpilledCount++ == 0) {
             minSpilledSequence = record.sequence();
         }
-        store.awaitDurable(replicator.replicate(record, isDurable -> {
-            callback.accept(isDurable);
-            if (!isSpilled) {
+        boolean[] isPassedOn = {isSpilled};
+        Runnable processOnce = () -> {
+            if (!isPassedOn[0]) {
+                isPassedOn[0] = true;
                 getProcessor().processEntry(entry);
             }
-        }));
+        };
+        store.awaitDurable(replicator.replicate(
+                record,
+                onReceipt -> {
+                    receiptCallbacks.put(entry.id, onReceipt);
+                    environment.schedule(OutboxReplicator.CALL_TIMEOUT, () -> reportReceipt(entry, false));
+                    processOnce.run();
+                },
+                isDurable -> {
+                    callback.accept(isDurable);
+                    processOnce.run();
+                }));
+    }
+
+    private void reportReceipt(OutboxEntry entry, boolean hasReceipt) {
+        Consumer<Boolean> callback = receiptCallbacks.remove(entry.id);
+        if (callback != null) {
+            callback.accept(hasReceipt);
+        }
     }
 
     /** Returns a record that a peer stores and releases at once. */
@@ -166,7 +188,7 @@ public final class Outbox {
     public void renewEntry(OutboxEntry entry, long timeBoundMillis, byte[] payload) {
         OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, entry.getRoute(), timeBoundMillis, payload);
         OutboxEntry renewed = store.appendOwn(record, false);
-        store.awaitDurable(replicator.replicate(record, isDurable -> {
+        store.awaitDurable(replicator.replicate(record, onReceipt -> onReceipt.accept(false), isDurable -> {
             store.release(isDurable ? entry : renewed);
             getProcessor().processEntry(isDurable ? renewed : entry);
         }));
@@ -182,8 +204,8 @@ public final class Outbox {
 
     /** Marks the work of {@code entry} as finished, here and on the peers. */
     public void release(OutboxEntry entry) {
-
         store.release(entry);
+        reportReceipt(entry, true);
     }
 
     /** If {@code name} is this outbox's log, replaces its damaged entries, and deletes the segment once its records are finished. */
@@ -196,7 +218,7 @@ public final class Outbox {
 
     /** Returns whether there is capacity for a new record and a peer to store its copy. */
     public boolean isWritable() {
-        return capacity.hasCapacity() && replicator.isAvailable();
+        return capacity.hasCapacity() && replicator.isAvailable(processor != null && !processor.isStalled());
     }
 
     /** Returns whether this disk holds its share of the group's records, so that another disk may be replaced. */
@@ -242,6 +264,13 @@ public final class Outbox {
         return oldest.origin == OutboxEntry.Origin.RECOVERED
                 ? Math.max(ageMillis, timeBoundMillis - oldest.timeBoundMillis)
                 : ageMillis;
+    }
+
+    /** Lets a gateway of another group release the records of {@link #createFinishedRecord}. */
+    public void sendHeartbeat(Endpoint gateway) {
+        environment
+                .getNetwork()
+                .call(gateway, kind.createHeartbeatMethod(), createHeartbeat(), OutboxReplicator.CALL_TIMEOUT, _ -> {});
     }
 
     /** Makes the releases so far known to the peers and durable, so that nobody repeats that work after a stop. */

@@ -20,9 +20,15 @@ import org.signonce.runtime.rpc.Endpoint;
  *
  * <p>A record goes to the nearest peer in another site. If it is not durable in two sites after a short delay, or that peer
  * fails, it goes to the others too, so neither a slow peer nor a slow local disk delays it for long.
+ *
+ * <p>In a group with two sites, one site has a single gateway. So that it is not indispensable, a record that is durable on both
+ * gateways of the other site may take the ledger's receipt in place of a copy there.
  */
 final class OutboxReplicator {
     private static final int LOCAL_SITE = 0;
+
+    /** Stands for the ledger, and differs from the site of every member. */
+    private static final int LEDGER_SITE = Byte.MAX_VALUE;
 
     /** Added to the first peer's round trip. */
     private static final long HEDGE_DELAY_MILLIS = 20;
@@ -30,7 +36,7 @@ final class OutboxReplicator {
     /** Peers whose round trips differ by less keep their order of preference, which spreads the copies evenly. */
     private static final long ROUND_TRIP_TOLERANCE_MILLIS = 4;
 
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     /** A peer that was too slow for a record is not the first choice for this long. */
     private static final long DEMOTION_MILLIS = 1_000;
@@ -68,8 +74,10 @@ final class OutboxReplicator {
     }
 
     /** Returns whether a new record can be expected to get its copies. */
-    boolean isAvailable() {
-        return peers.isEmpty() || countReachablePeers() > 0;
+    boolean isAvailable(boolean expectsReceipts) {
+        return peers.isEmpty()
+                || countReachablePeers() > 0
+                || (expectsReceipts && peers.stream().anyMatch(peer -> peer.isReachable));
     }
 
     /** Counts only the peers in other sites. */
@@ -96,9 +104,11 @@ final class OutboxReplicator {
     /**
      * Starts replicating {@code record} and returns the task to run when the local copy is durable. {@code callback}
      * learns once whether enough copies became durable.
+     *
+     * @param receiptRequester submits the record to the ledger, and reports once whether a receipt has arrived in time
      */
-    Runnable replicate(OutboxRecord record, Consumer<Boolean> callback) {
-        Replication replication = new Replication(record, callback);
+    Runnable replicate(OutboxRecord record, Consumer<Consumer<Boolean>> receiptRequester, Consumer<Boolean> callback) {
+        Replication replication = new Replication(record, receiptRequester, callback);
         replication.start();
         return () -> replication.finishWrite(LOCAL_SITE, true);
     }
@@ -124,6 +134,7 @@ final class OutboxReplicator {
     /** The copies of one record. */
     private final class Replication {
         private final OutboxRecord record;
+        private final Consumer<Consumer<Boolean>> receiptRequester;
         private final Consumer<Boolean> callback;
         private final List<Peer> unaskedPeers = new ArrayList<>(peers);
         private Cancellable hedgeTimer = Cancellable.NONE;
@@ -131,7 +142,8 @@ final class OutboxReplicator {
         private final BitSet durableSites = new BitSet();
         private boolean isDecided;
 
-        Replication(OutboxRecord record, Consumer<Boolean> callback) {
+        Replication(OutboxRecord record, Consumer<Consumer<Boolean>> receiptRequester, Consumer<Boolean> callback) {
+            this.receiptRequester = receiptRequester;
             this.record = record;
             this.callback = callback;
         }
@@ -151,6 +163,11 @@ final class OutboxReplicator {
         void finishWrite(int site, boolean isDurable) {
             outstandingWriteCount--;
             if (isDecided) {
+                return;
+            }
+            if (isDurable && site == LOCAL_SITE && durableSites.get(LOCAL_SITE)) {
+                outstandingWriteCount++;
+                receiptRequester.accept(hasReceipt -> finishWrite(LEDGER_SITE, hasReceipt));
                 return;
             }
             if (isDurable) {
