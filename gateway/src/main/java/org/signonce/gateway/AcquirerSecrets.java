@@ -24,7 +24,7 @@ public record AcquirerSecrets(byte[] tokenSecret, Supplier<SigningKey> reversalK
     }
 
     /** Returns a value that only this acquirer's gateways know, and that reveals nothing about the secrets. */
-    long deriveFingerprintSeed(NetworkId networkId) {
+    public long deriveFingerprintSeed(NetworkId networkId) {
         return networkId.hash(FINGERPRINT_DOMAIN, tokenSecret).word0();
     }
 

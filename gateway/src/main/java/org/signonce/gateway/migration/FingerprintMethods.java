@@ -14,6 +14,7 @@ import org.signonce.protocol.rpc.Method;
 
 /** The calls with which the gateways of a group of 0.4.0 share payment IDs, which that release calls fingerprints. */
 final class FingerprintMethods {
+
     static final Method<Update, Empty> SHARE = new Method<>(
             417, "gateway.share_fingerprints", Access.SAME_ORGANIZATION, Codec.of(Update::readFrom), Empty.CODEC);
 
@@ -32,9 +33,29 @@ final class FingerprintMethods {
             Codec.of(PageRequest::readFrom),
             Codec.of(Page::readFrom));
 
+    /** Called by the other groups. Returns those of the entries for whose ID the gateway holds another spend. */
+    static final Method<Entries, Entries> CHECK = new Method<>(
+            445,
+            "gateway.check_payment_ids",
+            Access.SAME_ORGANIZATION,
+            Codec.of(Entries::readFrom),
+            Codec.of(Entries::readFrom));
+
     private static final int VERSION = 1;
 
     private FingerprintMethods() {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record Entries(long[] keysAndValues) implements Encodable {
+        static Entries readFrom(ByteReader reader) {
+            return new Entries(PaymentIdEntries.readWithoutSlots(reader).keysAndValues());
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writePage(writer, keysAndValues);
+        }
+    }
 
     /** New entries of each table of the sender, which also show that it runs. */
     record Update(int memberIndex, long incarnation, List<long[]> pages) implements Encodable {

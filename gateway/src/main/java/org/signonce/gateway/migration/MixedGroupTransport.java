@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.signonce.gateway.migration.FingerprintMethods.AssigningRecord;
@@ -44,6 +45,8 @@ import org.signonce.runtime.rpc.Responder;
 /**
  * Lets gateways of 0.4.0 and of this release form one home, in layout 0. A gateway of 0.4.0 also assigns an ID once and needs one peer's
  * durable agreement, but sends its entries with an outbox record, and takes no part in a hand-over.
+ *
+ * <p>Across groups, an upgraded gateway assigns each ID at a majority of every group, and answers the comparisons of older gateways.
  */
 public final class MixedGroupTransport extends PeerTransport {
     /** A caller of 0.4.0 would take {@code UNKNOWN_METHOD} from these as proof that this gateway knows nothing. */
@@ -72,6 +75,12 @@ public final class MixedGroupTransport extends PeerTransport {
     public void start(PaymentIdHomes homes) {
         network.register(
                 FingerprintMethods.REPLICATE, (_, request, responder) -> handleRecord(homes, request, responder));
+        network.register(FingerprintMethods.CHECK, (_, request, responder) -> {
+            var entries = new PaymentIdEntries(request.keysAndValues());
+            PaymentIdEntries contradicted =
+                    entries.select(index -> homes.holdsOtherSpend(entries.getKey(index), entries.getValue(index)));
+            responder.respond(new FingerprintMethods.Entries(contradicted.keysAndValues()));
+        });
         network.register(FingerprintMethods.SHARE, (_, update, responder) -> {
             responder.respond(Empty.INSTANCE);
             // A peer that gets no such calls takes itself for isolated, and then asks the ledger about each payment.
@@ -101,17 +110,44 @@ public final class MixedGroupTransport extends PeerTransport {
     protected void requestAgreement(
             Endpoint peer, AgreementRequest request, Consumer<CallResult<PaymentIdEntries>> callback) {
         PaymentIdEntries entries = request.entries();
-        if (!oldPeers.contains(peer) || request.layout() != 0 || entries.getCount() > MAX_ENTRIES_PER_RECORD) {
+        if (oldPeers.contains(peer) && request.layout() == 0 && entries.getCount() <= MAX_ENTRIES_PER_RECORD) {
+            requestOldAgreement(peer, entries, callback);
+        } else {
             super.requestAgreement(peer, request, callback);
-            return;
         }
+    }
+
+    @Override
+    protected void assignAtOldGroup(
+            List<Endpoint> members, PaymentIdEntries entries, IntConsumer onDecided, Runnable onFinished) {
+        int[] agreementCounts = new int[entries.getCount()];
+        Set<Endpoint> awaitedMembers = new HashSet<>(members);
+        for (Endpoint member : members) {
+            // Without a heartbeat, the member would keep the empty record as unfinished work.
+            outbox.sendHeartbeat(member);
+            requestOldAgreement(member, entries, result -> {
+                if (result instanceof CallResult.Success<PaymentIdEntries>(PaymentIdEntries agreed)) {
+                    IntStream.range(0, entries.getCount())
+                            .filter(index -> agreed.getValue(index) == entries.getValue(index)
+                                    && ++agreementCounts[index] == members.size() / 2 + 1)
+                            .forEach(onDecided);
+                }
+                if (awaitedMembers.remove(member) && awaitedMembers.isEmpty()) {
+                    onFinished.run();
+                }
+            });
+        }
+    }
+
+    private void requestOldAgreement(
+            Endpoint peer, PaymentIdEntries entries, Consumer<CallResult<PaymentIdEntries>> callback) {
         // That release has no read-only question, so a free key gets no agreement.
         IntPredicate hasSpend = index -> entries.getValue(index) != ABSENT && entries.getValue(index) != CONTESTED;
         AssigningRecord record = new AssigningRecord(certificates.createEmptyRecord(), entries.select(hasSpend));
         network.call(peer, FingerprintMethods.REPLICATE, record, CALL_TIMEOUT, result -> {
             if (result instanceof CallResult.Success<PaymentIdEntries>(PaymentIdEntries conflicts)
                     && conflicts.getCount() > 0) {
-                repeatWithoutConflicts(peer, request, conflicts, callback);
+                repeatWithoutConflicts(peer, entries, conflicts, callback);
             } else {
                 callback.accept(result.map(_ -> contestUnless(entries, hasSpend)));
             }
@@ -121,14 +157,13 @@ public final class MixedGroupTransport extends PeerTransport {
     /** The peer has fsynced none of the entries, so the others need another call. */
     private void repeatWithoutConflicts(
             Endpoint peer,
-            AgreementRequest request,
+            PaymentIdEntries entries,
             PaymentIdEntries conflicts,
             Consumer<CallResult<PaymentIdEntries>> callback) {
         LongSet keys = new LongOpenHashSet();
         IntStream.range(0, conflicts.getCount()).forEach(index -> keys.add(conflicts.getKey(index)));
-        PaymentIdEntries remaining = contestUnless(
-                request.entries(), index -> !keys.contains(request.entries().getKey(index)));
-        requestAgreement(peer, new AgreementRequest(request.member(), 0, remaining), callback);
+        PaymentIdEntries remaining = contestUnless(entries, index -> !keys.contains(entries.getKey(index)));
+        requestOldAgreement(peer, remaining, callback);
     }
 
     @Override

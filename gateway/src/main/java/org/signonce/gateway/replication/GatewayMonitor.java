@@ -2,12 +2,14 @@ package org.signonce.gateway.replication;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.replication.HomeMethods.GatewayStatus;
 import org.signonce.gateway.store.PaymentIdStore;
 import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
@@ -31,6 +33,9 @@ final class GatewayMonitor {
         /** Null if the last call failed. */
         @Nullable
         GatewayStatus status;
+
+        /** Whether the last call found a process of the previous release. */
+        boolean isOld;
 
         /** The last reported group count, which outlasts a failure. It is 0 until this release has answered. */
         int groupCount;
@@ -70,6 +75,19 @@ final class GatewayMonitor {
         return status != null && status.member().isReady();
     }
 
+    boolean isOld(Endpoint endpoint) {
+        Gateway gateway = gatewaysByEndpoint.get(endpoint);
+        return gateway != null && gateway.isOld;
+    }
+
+    boolean isMajorityRunning(List<Endpoint> members) {
+        return members.stream()
+                        .map(gatewaysByEndpoint::get)
+                        .filter(gateway -> gateway == null || gateway.status != null || gateway.isOld)
+                        .count()
+                > members.size() / 2;
+    }
+
     long getRoundTripMillis(Endpoint endpoint) {
         Gateway gateway = gatewaysByEndpoint.get(endpoint);
         return gateway == null ? 0 : gateway.roundTripMillis;
@@ -86,6 +104,8 @@ final class GatewayMonitor {
         long startMillis = environment.getMonotonicMillis();
         environment.getNetwork().call(endpoint, HomeMethods.GET_STATUS, Empty.INSTANCE, CALL_TIMEOUT, result -> {
             gateway.status = null;
+            gateway.isOld =
+                    result instanceof CallResult.Failure<?> failure && failure.code() == ErrorCode.UNKNOWN_METHOD;
             if (result instanceof CallResult.Success<GatewayStatus>(GatewayStatus status)) {
                 gateway.status = status;
                 gateway.groupCount = status.groupCount();

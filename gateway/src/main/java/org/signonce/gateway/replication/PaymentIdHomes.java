@@ -1,5 +1,6 @@
 package org.signonce.gateway.replication;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.payment.PaymentIdDecider;
@@ -11,6 +12,7 @@ import org.signonce.gateway.store.PaymentIdStore;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 
 /** One gateway's part in deciding payment IDs: it is a member of its own group's home, and a client of all homes. */
 public final class PaymentIdHomes {
@@ -38,7 +40,7 @@ public final class PaymentIdHomes {
         member = new HomeMember(environment, membership, groups.getOwnIndex(), store, replica, transport);
         monitor = new GatewayMonitor(environment, groups, store, this::getStatus);
         layoutSwitch = new LayoutSwitch(environment, groups, store, replica, member, monitor);
-        router = new PaymentIdRouter(environment, networkId, groups, fingerprints, store, member, monitor);
+        router = new PaymentIdRouter(environment, networkId, groups, fingerprints, store, member, monitor, transport);
     }
 
     public void start() {
@@ -95,7 +97,19 @@ public final class PaymentIdHomes {
             return "the acquirer has %d gateway groups, but network.json lists %d: restart with the current file"
                     .formatted(store.getSeal(), groups.getGroupCount());
         }
+        for (List<Endpoint> members : groups.groups()) {
+            if (store.getSeal() == 0 && store.getLayout() == 0 && !monitor.isMajorityRunning(members)) {
+                return "until every gateway is upgraded, each payment needs a majority of every group: start "
+                        + members;
+            }
+        }
         return store.getTable().isFull() ? "the table of payment IDs is full: give the gateway a larger heap" : null;
+    }
+
+    /** Returns whether this member's table gives {@code key} to a spend other than {@code value}, or has it as contested. */
+    public boolean holdsOtherSpend(long key, long value) {
+        long heldValue = store.getTable().getValue(key);
+        return heldValue != PaymentIdEntries.ABSENT && heldValue != value;
     }
 
     /** Serves {@link HomeMethods#AGREE} for a request that has arrived in another form. */

@@ -30,6 +30,9 @@ import org.signonce.runtime.rpc.Endpoint;
 /**
  * Takes questions about payment IDs to their homes. Those of one turn of the event loop share one call to each home's nearest member. If that
  * member is slow or cannot decide, the next one is asked. One member's decision is the answer; this class never combines answers.
+ *
+ * <p>In layout 0 no group is the only home, because gateways of the previous release assign in their own group. A spend then needs the
+ * decision of every group. The own group goes first, so that a second spend that it knows of takes the ID nowhere else.
  */
 final class PaymentIdRouter implements PaymentIdDecider {
     private static final int MAX_OPEN_QUERIES = PaymentIdEntries.MAX_COUNT;
@@ -62,6 +65,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
     private final PaymentIdStore store;
     private final HomeMember localMember;
     private final GatewayMonitor monitor;
+    private final PeerTransport transport;
     private final Map<Endpoint, Latency> latenciesByMember = new HashMap<>();
     private final List<Query> unsentQueries = new ArrayList<>();
     private int openQueryCount;
@@ -75,14 +79,19 @@ final class PaymentIdRouter implements PaymentIdDecider {
         final Spend spend;
         final long homeHash;
         final boolean assigns;
+
+        /** The group to ask in layout 0. */
+        final int groupIndex;
+
         final long deadlineMillis;
         final Consumer<Decision> callback;
         boolean isFinished;
 
-        Query(Spend spend, boolean assigns, long deadlineMillis, Consumer<Decision> callback) {
+        Query(Spend spend, boolean assigns, int groupIndex, long deadlineMillis, Consumer<Decision> callback) {
             this.spend = spend;
             this.homeHash = PaymentIdHome.computeHash(networkId, spend.payee().key(), spend.paymentId());
             this.assigns = assigns;
+            this.groupIndex = groupIndex;
             this.deadlineMillis = deadlineMillis;
             this.callback = callback;
         }
@@ -103,7 +112,8 @@ final class PaymentIdRouter implements PaymentIdDecider {
             Fingerprints fingerprints,
             PaymentIdStore store,
             HomeMember localMember,
-            GatewayMonitor monitor) {
+            GatewayMonitor monitor,
+            PeerTransport transport) {
         this.environment = environment;
         this.networkId = networkId;
         this.groups = groups;
@@ -113,6 +123,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
         this.store = store;
         this.localMember = localMember;
         this.monitor = monitor;
+        this.transport = transport;
     }
 
     /** Returns whether this gateway knows the homes. Only a group with data of the previous release uses layout 0. */
@@ -122,12 +133,43 @@ final class PaymentIdRouter implements PaymentIdDecider {
 
     @Override
     public void decidePaymentId(Spend spend, long deadlineMillis, Consumer<Decision> callback) {
-        openQuery(new Query(spend, true, deadlineMillis, callback));
+        boolean hasOneHome = store.getSeal() > 0 || groups.getGroupCount() == 1;
+        openQuery(new Query(
+                spend,
+                true,
+                ownGroupIndex,
+                deadlineMillis,
+                hasOneHome
+                        ? callback
+                        : decision -> {
+                            if (decision == Decision.THIS_SPEND) {
+                                decideAtOtherGroups(spend, deadlineMillis, callback);
+                            } else {
+                                callback.accept(decision);
+                            }
+                        }));
+    }
+
+    private void decideAtOtherGroups(Spend spend, long deadlineMillis, Consumer<Decision> callback) {
+        List<Decision> decisions = new ArrayList<>();
+        for (int group = 0; group < groups.getGroupCount(); group++) {
+            if (group != ownGroupIndex) {
+                openQuery(new Query(spend, true, group, deadlineMillis, decision -> {
+                    decisions.add(decision);
+                    if (decisions.size() == groups.getGroupCount() - 1) {
+                        callback.accept(
+                                decisions.stream().allMatch(Decision.THIS_SPEND::equals)
+                                        ? Decision.THIS_SPEND
+                                        : Decision.UNDECIDED);
+                    }
+                }));
+            }
+        }
     }
 
     @Override
     public void inspectPaymentId(Spend spend, long deadlineMillis, Consumer<Decision> callback) {
-        openQuery(new Query(spend, false, deadlineMillis, callback));
+        openQuery(new Query(spend, false, ownGroupIndex, deadlineMillis, callback));
     }
 
     private void openQuery(Query query) {
@@ -155,7 +197,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
         int layout = store.getSeal();
         Map<Integer, List<Query>> queriesByHome = new TreeMap<>();
         for (Query query : queries) {
-            int home = layout == 0 ? ownGroupIndex : PaymentIdHome.selectGroup(query.homeHash, layout);
+            int home = layout == 0 ? query.groupIndex : PaymentIdHome.selectGroup(query.homeHash, layout);
             queriesByHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(query);
         }
         queriesByHome.forEach((home, homeQueries) -> new HomeCall(layout, home, homeQueries).askNextMember());
@@ -175,6 +217,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
         private Cancellable hedgeTimer = Cancellable.NONE;
         private int callCount;
         private boolean isLayoutChanging;
+        private boolean mayBeOldGroup;
 
         HomeCall(int layout, int home, List<Query> queries) {
             this.layout = layout;
@@ -184,6 +227,8 @@ final class PaymentIdRouter implements PaymentIdDecider {
             long nowMillis = environment.getMonotonicMillis();
             this.hasReadyMember = members.stream().anyMatch(monitor::isReady);
             this.unaskedMembers = new ArrayList<>(members);
+            this.mayBeOldGroup = layout == 0 && home != ownGroupIndex;
+            unaskedMembers.removeIf(member -> mayBeOldGroup && monitor.isOld(member));
             unaskedMembers.sort(Comparator.comparing((Endpoint member) -> !monitor.isReady(member))
                     .thenComparingLong(member -> Math.max(nowMillis, getLatency(member).demotedUntilMillis))
                     .thenComparingLong(member -> monitor.getRoundTripMillis(member) / ROUND_TRIP_STEP_MILLIS)
@@ -203,9 +248,35 @@ final class PaymentIdRouter implements PaymentIdDecider {
                 List<Query> waiting = List.copyOf(queries);
                 queries.clear();
                 environment.schedule(LAYOUT_RETRY_DELAY, () -> waiting.forEach(this::repeatQuery));
+            } else if (mayBeOldGroup) {
+                askOldGroup(List.copyOf(queries));
             } else if (callCount == 0) {
                 queries.forEach(query -> query.finish(Decision.UNDECIDED));
             }
+        }
+
+        private void askOldGroup(List<Query> asked) {
+            mayBeOldGroup = false;
+            callCount++;
+            transport.assignAtOldGroup(
+                    groups.groups().get(home),
+                    createEntries(asked),
+                    index -> asked.get(index).finish(Decision.THIS_SPEND),
+                    () -> {
+                        callCount--;
+                        askNextMember();
+                    });
+        }
+
+        private PaymentIdEntries createEntries(List<Query> asked) {
+            PaymentIdEntries entries = PaymentIdEntries.allocate(asked.size());
+            for (int index = 0; index < asked.size(); index++) {
+                Query query = asked.get(index);
+                long value = query.assigns ? fingerprints.computeValue(query.spend) : ABSENT;
+                entries.setEntry(
+                        index, fingerprints.computeKey(query.spend), value, HomeSlots.computeSlot(query.homeHash));
+            }
+            return entries;
         }
 
         private void repeatQuery(Query query) {
@@ -219,12 +290,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
         private void askMember(Endpoint member, List<Query> asked) {
             long startMillis = environment.getMonotonicMillis();
             long timeoutMillis = MIN_CALL_TIMEOUT_MILLIS;
-            PaymentIdEntries entries = PaymentIdEntries.allocate(asked.size());
-            for (int index = 0; index < asked.size(); index++) {
-                Query query = asked.get(index);
-                long value = query.assigns ? fingerprints.computeValue(query.spend) : ABSENT;
-                entries.setEntry(
-                        index, fingerprints.computeKey(query.spend), value, HomeSlots.computeSlot(query.homeHash));
+            for (Query query : asked) {
                 timeoutMillis = Math.max(timeoutMillis, hasReadyMember ? query.deadlineMillis - startMillis : 0);
             }
             Latency latency = getLatency(member);
@@ -245,7 +311,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
                 askNextMember();
             };
             callCount++;
-            DecisionRequest request = new DecisionRequest(layout, home, entries);
+            DecisionRequest request = new DecisionRequest(layout, home, createEntries(asked));
             Duration timeout = Duration.ofMillis(Math.min(timeoutMillis, MAX_CALL_TIMEOUT_MILLIS));
             if (member.equals(groups.self())) {
                 callLocalMember(request, timeout, onResult);

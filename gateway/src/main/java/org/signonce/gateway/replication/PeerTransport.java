@@ -1,7 +1,9 @@
 package org.signonce.gateway.replication;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.signonce.gateway.replication.HomeMethods.AgreementRequest;
 import org.signonce.gateway.replication.HomeMethods.CopyReply;
 import org.signonce.gateway.replication.HomeMethods.CopyRequest;
@@ -23,6 +25,15 @@ public class PeerTransport {
     protected void requestAgreement(
             Endpoint peer, AgreementRequest request, Consumer<CallResult<PaymentIdEntries>> callback) {
         network.call(peer, HomeMethods.AGREE, request, CALL_TIMEOUT, callback);
+    }
+
+    /**
+     * Assigns {@code entries} at a group whose members cannot decide for a caller. {@code onDecided} receives the index of each entry on
+     * which a majority agrees, and {@code onFinished} runs last. Only a group of the previous release needs this.
+     */
+    protected void assignAtOldGroup(
+            List<Endpoint> members, PaymentIdEntries entries, IntConsumer onDecided, Runnable onFinished) {
+        onFinished.run();
     }
 
     protected void requestCopy(Endpoint peer, CopyRequest request, Consumer<CallResult<CopyReply>> callback) {

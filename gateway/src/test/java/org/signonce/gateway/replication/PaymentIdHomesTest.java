@@ -256,7 +256,7 @@ class PaymentIdHomesTest {
         assertNewIdIsDecided(0);
     }
 
-    /** In layout 0 each group is the home of what it receives, so two may have accepted different spends. */
+    /** Two groups of 0.4.0 may have accepted different spends of one ID. */
     @Test
     void idsOfLayoutZeroStayTakenAndNeitherOfTwoAcceptedSpendsIsRefused() {
         fixture = new HomeFixture(10, 2, HomeFixture.LONG_WINDOW);
@@ -265,21 +265,22 @@ class PaymentIdHomesTest {
         IntStream.range(0, 6).forEach(fixture::start);
         fixture.run(1_000);
         IntStream.range(0, 24).forEach(index -> assertNewIdIsDecided(index % 6));
-        Spend duplicate = fixture.createSpend(1, 1);
-        var entries = new PaymentIdEntries(
-                new long[] {fixture.fingerprints.computeKey(duplicate), fixture.fingerprints.computeValue(duplicate)});
-        IntStream.range(3, 6)
-                .forEach(member -> fixture.stores[member].getTable().assignEntries(entries));
+        for (int member = 0; member < 6; member++) {
+            Spend spend = fixture.createSpend(0, member / 3);
+            long[] entry = {fixture.fingerprints.computeKey(spend), fixture.fingerprints.computeValue(spend)};
+            fixture.stores[member].getTable().assignEntries(new PaymentIdEntries(entry));
+        }
         assertThat(fixture.homes[0].areAllGatewaysUpgraded()).isFalse();
-        assertThat(fixture.decide(3, fixture.createSpend(1, 0))).isEqualTo(Decision.UNDECIDED);
+        assertThat(fixture.decide(3, fixture.createSpend(0, 0))).isEqualTo(Decision.UNDECIDED);
+        assertThat(fixture.decide(3, fixture.createSpend(1, 1))).isEqualTo(Decision.UNDECIDED);
 
         statuses.cancel();
         fixture.awaitLayout(2);
 
         assertThat(fixture.homes[0].areAllGatewaysUpgraded()).isTrue();
-        assertThat(fixture.decide(0, duplicate)).isEqualTo(Decision.UNDECIDED);
-        assertThat(fixture.decide(0, fixture.createSpend(1, 0))).isEqualTo(Decision.UNDECIDED);
-        LongStream.rangeClosed(2, idCount)
+        assertThat(fixture.decide(0, fixture.createSpend(0, 1))).isEqualTo(Decision.UNDECIDED);
+        assertThat(fixture.decide(0, fixture.createSpend(0, 0))).isEqualTo(Decision.UNDECIDED);
+        LongStream.rangeClosed(1, idCount)
                 .forEach(id -> assertThat(fixture.decide(0, fixture.createSpend(id, 1)))
                         .isEqualTo(Decision.OTHER_SPEND));
     }

@@ -58,7 +58,7 @@ public final class Testbed {
     Set<String> faultTargetNames = Set.of();
 
     /** Wraps the environment of each process on a {@link Host}, so that a test can inject a defect. */
-    BiFunction<Endpoint, Environment, Environment> environmentDecorator = (_, environment) -> environment;
+    public BiFunction<Endpoint, Environment, Environment> environmentDecorator = (_, environment) -> environment;
 
     public Testbed(long seed, Function<RandomGenerator, NetworkScenario> scenarioSource) {
         networkId = new NetworkId(Hash.createRandom(new SplittableRandom(seed)));

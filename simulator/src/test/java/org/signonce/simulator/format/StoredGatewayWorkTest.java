@@ -14,8 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.gateway.replication.HomeMethods;
+import org.signonce.gateway.store.Fingerprints;
+import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
@@ -26,10 +31,15 @@ import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.FundsQuery;
+import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.simulator.guarantor.Decorators;
 import org.signonce.simulator.network.BlockingLedger;
 
 /**
@@ -37,6 +47,7 @@ import org.signonce.simulator.network.BlockingLedger;
  * ledger lacks, and has voided a spend that is not returned.
  */
 class StoredGatewayWorkTest {
+    private static final Path RELEASE_4_ARCHIVE = Path.of("src/test/resources/stored-gateway-work-4.zip");
     private static final long LOCK_AMOUNT = 50_000;
     private static final long PRICE = 100;
     private static final long VOIDED_PRICE = 7;
@@ -52,7 +63,68 @@ class StoredGatewayWorkTest {
 
     @Test
     void opensTheDataOfRelease4() throws IOException {
-        checkArchive(Path.of("src/test/resources/stored-gateway-work-4.zip"));
+        checkArchive(RELEASE_4_ARCHIVE);
+    }
+
+    /**
+     * The gateways stay in layout 0, as during an upgrade, because {@code oldCount} members of each group answer the status call like
+     * 0.4.0. If all three do, the other group assigns IDs there by the method of that release.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void groupsAcceptOneSpendOfAnIdBeforeTheLastGatewayIsUpgraded(int oldCount) throws IOException {
+        var network = new StoredNetwork(2);
+        Facts facts = loadArchive(network, RELEASE_4_ARCHIVE);
+        List<Endpoint> gateways = listGateways(network);
+        network.testbed.environmentDecorator = (endpoint, environment) -> gateways.contains(endpoint)
+                        && gateways.indexOf(endpoint) % 3 < oldCount
+                ? Decorators.wrapHandler(
+                        environment,
+                        HomeMethods.GET_STATUS,
+                        _ -> (_, _, responder) -> responder.fail(ErrorCode.UNKNOWN_METHOD, "this gateway runs 0.4.0"))
+                : environment;
+        network.servers.start();
+        network.openClients();
+
+        List<Payment> accepted = Stream.concat(facts.settledPayments().stream(), sellAtEveryGateway(network).stream())
+                .map(network::parsePayment)
+                .toList();
+
+        long unusedOffset = LOCK_AMOUNT / 2;
+        for (Payment payment : accepted) {
+            for (Endpoint gateway : gateways) {
+                assertThat(submitPayment(network, gateway, createSecondSpend(network, payment, unusedOffset)))
+                        .isEqualTo(PaymentOutcome.PENDING);
+                unusedOffset += PRICE;
+            }
+        }
+    }
+
+    @Test
+    void gatewayOfRelease4LearnsOfAnotherSpendFromAnUpgradedGroup() throws IOException {
+        var network = new StoredNetwork(2);
+        Payment payment = network.parsePayment(
+                loadArchive(network, RELEASE_4_ARCHIVE).settledPayments().getFirst());
+        network.servers.start();
+        var fingerprints =
+                new Fingerprints(network.testbed.acquirerSecrets.deriveFingerprintSeed(network.testbed.networkId));
+        long key = fingerprints.computeKey(payment.spend());
+        long secondValue =
+                fingerprints.computeValue(createSecondSpend(network, payment, 1).spend());
+        var request = new PaymentIdEntries(
+                new long[] {key, fingerprints.computeValue(payment.spend()), key, secondValue, key + 1, secondValue});
+        var codec = new Codec<PaymentIdEntries>(
+                (writer, entries) -> entries.writeWithoutSlots(writer), PaymentIdEntries::readWithoutSlots);
+        var method = new Method<>(445, "gateway.check_payment_ids", Access.SAME_ORGANIZATION, codec, codec);
+        Endpoint gateway = listGateways(network).getFirst();
+        var caller = network.simulation
+                .addMachine(new Endpoint(gateway.organization(), "old-gateway", 1))
+                .boot();
+
+        CallResult<PaymentIdEntries> contradicted = network.simulation.await(
+                callback -> caller.getNetwork().call(gateway, method, request, TIMEOUT, callback));
+
+        assertThat(contradicted.getOrThrow().keysAndValues()).containsExactly(key, secondValue);
     }
 
     @Test
@@ -96,17 +168,21 @@ class StoredGatewayWorkTest {
         Files.writeString(directory.resolve("facts.json"), Json.format(facts));
     }
 
+    private static Facts loadArchive(StoredNetwork network, Path archive) throws IOException {
+        try (FileSystem files = FileSystems.newFileSystem(archive)) {
+            Facts facts = Json.read(files.getPath("facts.json"), Facts.class);
+            network.load(files.getPath("/"));
+            network.simulation.runFor(Duration.ofNanos(facts.elapsedNanos()));
+            return facts;
+        }
+    }
+
     private static void checkArchive(Path archive) throws IOException {
         var network = new StoredNetwork(2);
-        Facts facts;
-        try (FileSystem files = FileSystems.newFileSystem(archive)) {
-            facts = Json.read(files.getPath("facts.json"), Facts.class);
-            network.load(files.getPath("/"));
-        }
+        Facts facts = loadArchive(network, archive);
         List<Payment> accepted = Stream.concat(facts.settledPayments().stream(), facts.unsettledPayments().stream())
                 .map(network::parsePayment)
                 .toList();
-        network.simulation.runFor(Duration.ofNanos(facts.elapsedNanos()));
         network.servers.start();
         var ledger = new BlockingLedger(network.testbed);
         PublicKey merchant = network.merchantKey.getPublicKey();
