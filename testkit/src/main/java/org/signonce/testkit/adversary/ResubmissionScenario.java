@@ -62,7 +62,7 @@ final class ResubmissionScenario extends PeriodicScenario {
                 && outcome.isAccepted()) {
             Payment second = pool.allocateCoins()
                     .signPayment(payment.spend().payee(), payment.spend().paymentId());
-            reusePaymentId(attacker, second, gatewayOffset);
+            reusePaymentId(attacker, second);
             retryPayment(attacker, payment);
         }
         reverseFinally(attacker, payment, gatewayOffset + attacker.getRandom().nextInt(2));
@@ -74,15 +74,11 @@ final class ResubmissionScenario extends PeriodicScenario {
         attacker.addCount("resubmissions.stage." + stage.name().toLowerCase(Locale.ROOT), 1);
     }
 
-    private static void reusePaymentId(Attacker attacker, Payment second, int firstOffset) throws InterruptedException {
-        int groupSize = attacker.getContext()
-                .getDirectory()
-                .gatewayGroups()
-                .getFirst()
-                .members()
-                .size();
-        int offset =
-                firstOffset - firstOffset % groupSize + attacker.getRandom().nextInt(groupSize);
+    private static void reusePaymentId(Attacker attacker, Payment second) throws InterruptedException {
+        int gatewayCount = attacker.getContext().getDirectory().gatewayGroups().stream()
+                .mapToInt(group -> group.members().size())
+                .sum();
+        int offset = attacker.getRandom().nextInt(gatewayCount);
         PaymentOutcome outcome = Attacker.awaitResult(attacker.getTerminal().submitAtGateway(second, offset));
         attacker.getHistory().recordInvalidRequest("a second spend for an accepted payment ID", outcome.isAccepted());
         attacker.countOutcome("resubmissions.reused_payment_id", outcome);
