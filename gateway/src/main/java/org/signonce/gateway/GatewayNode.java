@@ -14,7 +14,6 @@ import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.client.receiver.ReceiverOptions;
 import org.signonce.gateway.config.GatewayConfig;
-import org.signonce.gateway.group.MerchantRegistry;
 import org.signonce.gateway.migration.CompletionOutboxDrainer;
 import org.signonce.gateway.migration.CompletionOutboxPeer;
 import org.signonce.gateway.migration.DiscardLog;
@@ -23,11 +22,11 @@ import org.signonce.gateway.migration.FingerprintLogImporter;
 import org.signonce.gateway.migration.MixedGroupTransport;
 import org.signonce.gateway.outbox.CertificateStore;
 import org.signonce.gateway.outbox.Outbox;
-import org.signonce.gateway.outbox.OutboxKind;
 import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.RetryResolver;
+import org.signonce.gateway.registry.MerchantRegistry;
 import org.signonce.gateway.replication.AcquirerGroups;
 import org.signonce.gateway.replication.ClaimElection;
 import org.signonce.gateway.replication.GatewayRecovery;
@@ -114,9 +113,7 @@ public final class GatewayNode implements Node {
 
     /** Creates the logs in an empty data directory. A replacement needs no more, because it copies the rest from its peers. */
     public static void initialize(Storage storage) {
-        for (OutboxKind kind : OutboxKind.values()) {
-            Outbox.initialize(storage, kind);
-        }
+        Outbox.initialize(storage);
     }
 
     @Override
@@ -141,7 +138,7 @@ public final class GatewayNode implements Node {
         AdmissionControl admission = new AdmissionControl(environment, config);
         RecentReversals recentReversals = new RecentReversals();
         SequencedMap<Endpoint, Integer> sitesByPeer = membership.numberPeerSites(config.memberSites());
-        Outbox certificateOutbox = new Outbox(environment, networkId, config, OutboxKind.CERTIFICATES, sitesByPeer);
+        Outbox certificateOutbox = new Outbox(environment, networkId, config, sitesByPeer);
         CertificateStore certificates =
                 new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound());
 

@@ -69,10 +69,6 @@ public final class CertificateStore {
                         isDurable -> callback.accept(bundled, isDurable ? Result.DURABLE : Result.UNCERTAIN)));
     }
 
-    public boolean isDiskStalled() {
-        return outbox.isDiskStalled();
-    }
-
     public boolean isWritable() {
         return outbox.isWritable();
     }

@@ -27,10 +27,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A durable queue of work that survives the loss of any one gateway of a group, disk included. Each record is passed to
+ * The durable queue of certificate bundles that await the ledger's receipt.
+ * It survives the loss of any one gateway of a group, disk included. Each record is passed to
  * a {@link Processor} at least once: on the gateway that created it or, if that one fails, on one that holds a copy.
  */
 public final class Outbox {
+    static final String LOG_NAME = "certificates";
+
+    /** How many unfinished records are indexed in memory, at about 250 bytes each. */
+    private static final int INDEX_CAPACITY = 1 << 16;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
 
@@ -38,7 +44,6 @@ public final class Outbox {
     private static final long FINISHED_SEQUENCE = 0;
 
     private final Environment environment;
-    private final OutboxKind kind;
     private final OutboxStore store;
     private final OutboxCapacity capacity;
     private final OutboxReplica replica;
@@ -71,45 +76,42 @@ public final class Outbox {
             Environment environment,
             NetworkId networkId,
             GatewayConfig config,
-            OutboxKind kind,
             SequencedMap<Endpoint, Integer> sitesByPeer) {
-        this(environment, networkId, config, kind, sitesByPeer, kind.getIndexCapacity());
+        this(environment, networkId, config, sitesByPeer, INDEX_CAPACITY);
     }
 
     Outbox(
             Environment environment,
             NetworkId networkId,
             GatewayConfig config,
-            OutboxKind kind,
             SequencedMap<Endpoint, Integer> sitesByPeer,
             int indexCapacity) {
         this.environment = environment;
-        this.kind = kind;
         this.peers = List.copyOf(sitesByPeer.keySet());
-        RepairableLog log = environment.getStorage().openLogForRepair(kind.getLogName());
+        RepairableLog log = environment.getStorage().openLogForRepair(LOG_NAME);
         this.store = new OutboxStore(
                 environment, networkId, log, indexCapacity, this::handleIndexedEntry, this::handleDamage);
-        this.capacity = new OutboxCapacity(environment, store, config.maxOutboxBytes(), 1);
-        this.replicator = new OutboxReplicator(environment, kind, sitesByPeer);
+        this.capacity = new OutboxCapacity(environment, store, config.maxOutboxBytes());
+        this.replicator = new OutboxReplicator(environment, sitesByPeer);
         this.takeoverDelayMillis = config.takeoverDelayMillis();
         this.incarnation = environment.getRandom().nextLong();
-        this.rebuilder = new OutboxRebuilder(environment, kind, store, capacity, peers, incarnation);
+        this.rebuilder = new OutboxRebuilder(environment, store, capacity, peers, incarnation);
         Counter takeovers = environment
                 .getMetrics()
                 .getCounter(
                         "signonce_gateway_outbox_takeovers_total",
                         "Outbox entries of a peer or an earlier process that this process took over.",
                         "outbox",
-                        kind.getLogName());
+                        LOG_NAME);
         this.replica = new OutboxReplica(environment, store, takeoverDelayMillis, entry -> {
             takeovers.increment();
             getProcessor().processEntry(entry);
         });
     }
 
-    public static void initialize(Storage storage, OutboxKind kind) {
-        OutboxRebuilder.initialize(storage, kind);
-        storage.createLog(kind.getLogName()).close(() -> {});
+    public static void initialize(Storage storage) {
+        OutboxRebuilder.initialize(storage);
+        storage.createLog(LOG_NAME).close(() -> {});
     }
 
     /** Recovers the log, copies what it lacks from the peers, serves the peers and starts the heartbeats. It skips the records of {@code discardedIds}. */
@@ -119,26 +121,15 @@ public final class Outbox {
         replica.resetContactTimes();
         Network network = environment.getNetwork();
         network.register(
-                kind.createReplicateMethod(), (_, record, responder) -> storeCopy(record, responder, Empty.INSTANCE));
+                OutboxReplicator.REPLICATE, (_, record, responder) -> storeCopy(record, responder, Empty.INSTANCE));
         network.register(
-                kind.createHeartbeatMethod(), (_, heartbeat, responder) -> handleHeartbeat(heartbeat, responder));
+                OutboxReplicator.HEARTBEAT, (_, heartbeat, responder) -> handleHeartbeat(heartbeat, responder));
         rebuilder.start();
         registerGauge("entries", "Unfinished outbox entries, with copies held for peers.", store::getRecordCount);
         registerGauge("bytes", "Log bytes from the oldest unfinished entry on.", store::getRetainedBytes);
         registerGauge("reachable_peers", "Peers that can store a copy.", replicator::countReachablePeers);
         lastTickMillis = environment.getMonotonicMillis();
         runPeriodicTasks();
-    }
-
-    /**
-     * Stores a record that the caller itself processes and releases; the caller also bounds their number. {@code callback}
-     * learns, after this call, whether it became durable on two gateways.
-     */
-    public OutboxEntry appendRetained(int route, byte[] payload, Consumer<Boolean> callback) {
-        OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, route, 0, payload);
-        OutboxEntry entry = store.appendOwn(record, false);
-        store.awaitDurable(replicator.replicate(record, onReceipt -> onReceipt.accept(false), callback));
-        return entry;
     }
 
     /** Stores a record for the processor. {@code callback} learns whether it became durable on two gateways; it is processed either way. */
@@ -210,7 +201,7 @@ public final class Outbox {
 
     /** If {@code name} is this outbox's log, replaces its damaged entries, and deletes the segment once its records are finished. */
     public void repairLog(String name, long position) {
-        if (name.equals(kind.getLogName())) {
+        if (name.equals(LOG_NAME)) {
             store.repairEntries(position);
             store.retireSegment(position);
         }
@@ -224,23 +215,6 @@ public final class Outbox {
     /** Returns whether this disk holds its share of the group's records, so that another disk may be replaced. */
     public boolean isRebuilt() {
         return rebuilder.isComplete();
-    }
-
-    boolean isDiskStalled() {
-        return isDiskStalled;
-    }
-
-    public boolean isHalfFull() {
-        return capacity.isHalfFull();
-    }
-
-    public boolean isFull() {
-        return !capacity.hasCapacity();
-    }
-
-    /** Returns the size at which the outbox is full, or the free space of the disk if that is less. */
-    public long getLimitBytes() {
-        return capacity.getLimitBytes();
     }
 
     public int getEntryCount() {
@@ -270,7 +244,7 @@ public final class Outbox {
     public void sendHeartbeat(Endpoint gateway) {
         environment
                 .getNetwork()
-                .call(gateway, kind.createHeartbeatMethod(), createHeartbeat(), OutboxReplicator.CALL_TIMEOUT, _ -> {});
+                .call(gateway, OutboxReplicator.HEARTBEAT, createHeartbeat(), OutboxReplicator.CALL_TIMEOUT, _ -> {});
     }
 
     /** Makes the releases so far known to the peers and durable, so that nobody repeats that work after a stop. */
@@ -282,7 +256,7 @@ public final class Outbox {
 
     /** A heartbeat would report the dropped records as finished. With a new incarnation the peers take them over, as after a crash. */
     private void handleDamage(long position) {
-        String message = "log %s is damaged at position %d".formatted(kind.getLogName(), position);
+        String message = "log %s is damaged at position %d".formatted(LOG_NAME, position);
         if (peers.isEmpty()) {
             throw new CorruptDataException(message);
         }
@@ -360,7 +334,6 @@ public final class Outbox {
     private void registerGauge(String suffix, String help, LongSupplier value) {
         environment
                 .getMetrics()
-                .registerGauge(
-                        "signonce_gateway_outbox_" + suffix, help, value::getAsLong, "outbox", kind.getLogName());
+                .registerGauge("signonce_gateway_outbox_" + suffix, help, value::getAsLong, "outbox", LOG_NAME);
     }
 }

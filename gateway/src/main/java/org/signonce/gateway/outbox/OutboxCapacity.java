@@ -11,16 +11,13 @@ final class OutboxCapacity {
     private final Environment environment;
     private final OutboxStore store;
     private final long maxBytes;
-    private final int minRecordCount;
     private long freeBytes = Long.MAX_VALUE;
     private boolean isRefreshing;
 
-    /** {@code maxBytes} applies once the store holds {@code minRecordCount} records. */
-    OutboxCapacity(Environment environment, OutboxStore store, long maxBytes, int minRecordCount) {
+    OutboxCapacity(Environment environment, OutboxStore store, long maxBytes) {
         this.environment = environment;
         this.store = store;
         this.maxBytes = maxBytes;
-        this.minRecordCount = minRecordCount;
     }
 
     void refreshFreeBytes() {
@@ -36,21 +33,8 @@ final class OutboxCapacity {
 
     boolean hasCapacity() {
         long retainedBytes = store.getRetainedBytes();
-        return (retainedBytes < maxBytes || store.getRecordCount() < minRecordCount)
+        return (retainedBytes < maxBytes || store.getRecordCount() == 0)
                 && freeBytes >= Math.min(MIN_FREE_BYTES, retainedBytes)
                 && !store.isWriteQueueFull();
-    }
-
-    /** Returns how much log may be retained before a compaction is worth its writes. */
-    long getCompactionThresholdBytes() {
-        return Math.min(maxBytes, MIN_FREE_BYTES) / 4;
-    }
-
-    boolean isHalfFull() {
-        return store.getRetainedBytes() > getLimitBytes() / 2;
-    }
-
-    long getLimitBytes() {
-        return Math.min(maxBytes, freeBytes);
     }
 }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The in-memory index of one unfinished record. Its payload is on disk, and in memory while the cache has capacity. */
 public final class OutboxEntry {
-    long position;
+    final long position;
     final RecordId id;
     final long timeBoundMillis;
     final Origin origin;
@@ -37,11 +37,6 @@ public final class OutboxEntry {
 
     OutboxRecord toRecord(byte[] payload) {
         return new OutboxRecord(id.incarnation(), id.sequence(), route, timeBoundMillis, payload);
-    }
-
-    /** Returns whether the entry was read from the log or copied from a peer's. */
-    public boolean isRecovered() {
-        return origin == Origin.RECOVERED;
     }
 
     public int getRoute() {

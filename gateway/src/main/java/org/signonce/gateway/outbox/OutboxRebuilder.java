@@ -6,6 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -20,19 +22,22 @@ import org.signonce.runtime.storage.Storage;
  */
 final class OutboxRebuilder {
 
+    private static final Method<OutboxCopyRequest, OutboxCopyPage> COPY = new Method<>(
+            419,
+            "gateway.scan_certificates",
+            Access.SAME_ORGANIZATION,
+            Codec.of(OutboxCopyRequest::readFrom),
+            Codec.of(OutboxCopyPage::readFrom));
+
+    private static final String NEW_DISK_MARKER_NAME = Outbox.LOG_NAME + "-new-disk";
+    private static final String DAMAGE_MARKER_NAME = Outbox.LOG_NAME + "-damaged";
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final Environment environment;
     private final OutboxStore store;
     private final OutboxCapacity capacity;
-    private final Method<OutboxCopyRequest, OutboxCopyPage> copyMethod;
-    private final String markerName;
-    private final String damageMarkerName;
     private final Map<Endpoint, PeerState> statesByPeer = new LinkedHashMap<>();
-
-    /** Where the copy from each peer has ended. A peer has no entry while a copy runs. */
-    private final Map<Endpoint, OutboxCopyPage> lastPagesByPeer = new LinkedHashMap<>();
 
     /** The peers from which no copy has started since damaged records were dropped. */
     private final Set<Endpoint> stalePeers = new LinkedHashSet<>();
@@ -54,7 +59,6 @@ final class OutboxRebuilder {
 
     OutboxRebuilder(
             Environment environment,
-            OutboxKind kind,
             OutboxStore store,
             OutboxCapacity capacity,
             List<Endpoint> peers,
@@ -63,22 +67,20 @@ final class OutboxRebuilder {
         this.store = store;
         this.capacity = capacity;
         this.incarnation = incarnation;
-        this.copyMethod = kind.createCopyMethod();
-        this.markerName = getMarkerName(kind);
-        this.isDiskNew = environment.getStorage().readSnapshot(markerName).isPresent();
-        this.damageMarkerName = kind.getLogName() + "-damaged";
-        this.hasDroppedRecords = environment.getStorage().listSnapshots().contains(damageMarkerName);
+        this.isDiskNew =
+                environment.getStorage().readSnapshot(NEW_DISK_MARKER_NAME).isPresent();
+        this.hasDroppedRecords = environment.getStorage().listSnapshots().contains(DAMAGE_MARKER_NAME);
         peers.forEach(peer -> statesByPeer.put(peer, PeerState.COPYING));
     }
 
     /** Marks the disk as new until it holds the records of all peers, across restarts too. */
-    static void initialize(Storage storage, OutboxKind kind) {
-        storage.writeSnapshotBlocking(getMarkerName(kind), new byte[] {1});
+    static void initialize(Storage storage) {
+        storage.writeSnapshotBlocking(NEW_DISK_MARKER_NAME, new byte[] {1});
     }
 
     void start() {
         stalePeers.clear();
-        environment.getNetwork().register(copyMethod, (_, request, responder) -> handleRequest(request, responder));
+        environment.getNetwork().register(COPY, (_, request, responder) -> handleRequest(request, responder));
         OutboxCopyRequest firstRequest = new OutboxCopyRequest(0, 0, store.collectHeldIds());
         statesByPeer.keySet().forEach(peer -> requestPage(peer, firstRequest));
     }
@@ -98,7 +100,7 @@ final class OutboxRebuilder {
         incarnation = newIncarnation;
         if (!hasDroppedRecords) {
             hasDroppedRecords = true;
-            environment.getStorage().writeSnapshot(damageMarkerName, new byte[] {1}, () -> {});
+            environment.getStorage().writeSnapshot(DAMAGE_MARKER_NAME, new byte[] {1}, () -> {});
         }
         stalePeers.addAll(statesByPeer.keySet());
     }
@@ -106,9 +108,7 @@ final class OutboxRebuilder {
     /** Waits for the end of a spill, during which the store still counts the dropped records as held. It must be called periodically. */
     void repeatCopiesAfterDamage() {
         for (Endpoint peer : List.copyOf(stalePeers)) {
-            if (!store.hasSpilledRecords()
-                    && statesByPeer.get(peer) == PeerState.COPIED
-                    && lastPagesByPeer.remove(peer) != null) {
+            if (!store.hasSpilledRecords() && statesByPeer.get(peer) == PeerState.COPIED) {
                 stalePeers.remove(peer);
                 statesByPeer.put(peer, PeerState.COPYING);
                 requestPage(peer, new OutboxCopyRequest(0, 0, store.collectHeldIds()));
@@ -116,30 +116,13 @@ final class OutboxRebuilder {
         }
     }
 
-    /** Copies the unfinished records that the peers have logged since the last copy. */
-    void copyNewRecords() {
-        RecordIdSet noIds = new RecordIdSet(0);
-        lastPagesByPeer.forEach((peer, page) ->
-                requestPage(peer, new OutboxCopyRequest(page.incarnation(), page.nextPosition(), noIds)));
-        lastPagesByPeer.clear();
-    }
-
-    /** Only the first copy from a peer affects its state. */
-    private void updateState(Endpoint peer, PeerState state) {
-        statesByPeer.merge(peer, state, (previous, next) -> previous == PeerState.COPIED ? previous : next);
-    }
-
-    private static String getMarkerName(OutboxKind kind) {
-        return kind.getLogName() + "-new-disk";
-    }
-
     private void requestPage(Endpoint peer, OutboxCopyRequest request) {
-        environment.getNetwork().call(peer, copyMethod, request, CALL_TIMEOUT, result -> {
+        environment.getNetwork().call(peer, COPY, request, CALL_TIMEOUT, result -> {
             if (result instanceof CallResult.Success<OutboxCopyPage>(OutboxCopyPage page)
                     && (page.records().isEmpty() || capacity.hasCapacity())) {
                 storePage(peer, page, request.heldIds());
             } else {
-                updateState(peer, PeerState.FAILING);
+                statesByPeer.put(peer, PeerState.FAILING);
                 environment.schedule(RETRY_DELAY, () -> requestPage(peer, request));
             }
         });
@@ -154,10 +137,9 @@ final class OutboxRebuilder {
             }
         }
         if (page.isLast()) {
-            lastPagesByPeer.put(peer, page);
             store.awaitDurable(() -> finishPeer(peer));
         } else {
-            updateState(peer, PeerState.COPYING);
+            statesByPeer.put(peer, PeerState.COPYING);
             store.awaitDurable(
                     () -> requestPage(peer, new OutboxCopyRequest(page.incarnation(), page.nextPosition(), heldIds)));
         }
@@ -168,11 +150,11 @@ final class OutboxRebuilder {
         boolean hasAllPeers = statesByPeer.values().stream().allMatch(state -> state == PeerState.COPIED);
         if (isDiskNew && hasAllPeers) {
             isDiskNew = false;
-            environment.getStorage().deleteSnapshot(markerName, () -> {});
+            environment.getStorage().deleteSnapshot(NEW_DISK_MARKER_NAME, () -> {});
         }
         if (hasDroppedRecords && hasAllPeers && stalePeers.isEmpty()) {
             hasDroppedRecords = false;
-            environment.getStorage().deleteSnapshot(damageMarkerName, () -> {});
+            environment.getStorage().deleteSnapshot(DAMAGE_MARKER_NAME, () -> {});
         }
     }
 

@@ -8,7 +8,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
@@ -25,6 +27,20 @@ import org.signonce.runtime.rpc.Endpoint;
  * gateways of the other site may take the ledger's receipt in place of a copy there.
  */
 final class OutboxReplicator {
+    static final Method<OutboxRecord, Empty> REPLICATE = new Method<>(
+            410,
+            "gateway.replicate_certificates",
+            Access.SAME_ORGANIZATION,
+            Codec.of(OutboxRecord::readFrom),
+            Empty.CODEC);
+
+    static final Method<Heartbeat, Empty> HEARTBEAT = new Method<>(
+            411,
+            "gateway.heartbeat_certificates",
+            Access.SAME_ORGANIZATION,
+            Codec.of(Heartbeat::readFrom),
+            Empty.CODEC);
+
     private static final int LOCAL_SITE = 0;
 
     /** Stands for the ledger, and differs from the site of every member. */
@@ -42,8 +58,6 @@ final class OutboxReplicator {
     private static final long DEMOTION_MILLIS = 1_000;
 
     private final Environment environment;
-    private final Method<OutboxRecord, Empty> replicateMethod;
-    private final Method<Heartbeat, Empty> heartbeatMethod;
     private final List<Peer> peers;
     private final int requiredSiteCount;
 
@@ -63,10 +77,8 @@ final class OutboxReplicator {
     }
 
     /** {@code sitesByPeer} is in order of preference. Without peers, the local copy suffices. */
-    OutboxReplicator(Environment environment, OutboxKind kind, SequencedMap<Endpoint, Integer> sitesByPeer) {
+    OutboxReplicator(Environment environment, SequencedMap<Endpoint, Integer> sitesByPeer) {
         this.environment = environment;
-        this.replicateMethod = kind.createReplicateMethod();
-        this.heartbeatMethod = kind.createHeartbeatMethod();
         this.peers = sitesByPeer.entrySet().stream()
                 .map(entry -> new Peer(entry.getKey(), entry.getValue()))
                 .toList();
@@ -92,7 +104,7 @@ final class OutboxReplicator {
     void sendHeartbeat(Heartbeat heartbeat) {
         long startMillis = environment.getMonotonicMillis();
         for (Peer peer : peers) {
-            environment.getNetwork().call(peer.endpoint, heartbeatMethod, heartbeat, CALL_TIMEOUT, result -> {
+            environment.getNetwork().call(peer.endpoint, HEARTBEAT, heartbeat, CALL_TIMEOUT, result -> {
                 if (recordResult(peer, result)) {
                     peer.roundTripMillis =
                             Math.min(peer.roundTripMillis + 1, environment.getMonotonicMillis() - startMillis);
@@ -194,7 +206,7 @@ final class OutboxReplicator {
                     .getNetwork()
                     .call(
                             peer.endpoint,
-                            replicateMethod,
+                            REPLICATE,
                             record,
                             CALL_TIMEOUT,
                             result -> finishWrite(peer.site, recordResult(peer, result)));

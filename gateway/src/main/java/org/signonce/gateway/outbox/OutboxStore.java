@@ -33,7 +33,6 @@ import org.signonce.runtime.storage.RepairableLog;
 final class OutboxStore {
     private static final int RECORD_HEADER_BYTES = 48;
     private static final int SCAN_BYTES = 1 << 20;
-    private static final int MAX_MOVES_PER_COMPACTION = 64;
     private static final long MAX_CACHED_BYTES = 32 << 20;
     private static final long MAX_PENDING_BYTES = 64 << 20;
 
@@ -75,14 +74,10 @@ final class OutboxStore {
     private boolean isLoading;
     private int scanCount;
     private long cachedBytes;
-    private long indexedBytes;
     private long checkpointPosition;
 
     /** The position after the newest {@link OutboxLogEntry.Addition}. */
     private long recordEndPosition;
-
-    /** The position after the newest record that a compaction has moved. No copy may end before it. */
-    private long movedEndPosition;
 
     /**
      * @param indexListener receives each entry that enters the index, except through {@link #appendOwn}
@@ -172,9 +167,7 @@ final class OutboxStore {
     }
 
     void release(OutboxEntry entry) {
-        if (entriesByPosition.remove(entry.position) != null) {
-            indexedBytes -= entry.getPayloadBytes() + RECORD_HEADER_BYTES;
-        }
+        entriesByPosition.remove(entry.position);
         entriesById.remove(entry.id, entry);
         entry.isReleased = true;
         if (entry.cachedPayload != null) {
@@ -242,34 +235,10 @@ final class OutboxStore {
         }
     }
 
-    /** Moves the oldest entries to the end of the log, if it retains over {@code minBytes} and most of that is finished. */
-    void compactLog(long minBytes) {
-        if (spilledCount == 0 && getRetainedBytes() > Math.max(minBytes, 2 * indexedBytes)) {
-            for (OutboxEntry entry : entriesByPosition.values().stream()
-                    .limit(MAX_MOVES_PER_COMPACTION)
-                    .toList()) {
-                readPayload(entry, payload -> moveEntry(entry, payload), () -> {});
-            }
-        }
-    }
-
-    /** The record keeps its ID, and precedes every checkpoint that passes its old position. */
-    private void moveEntry(OutboxEntry entry, byte[] payload) {
-        if (entriesByPosition.remove(entry.position, entry)) {
-            entry.position = appendRecord(entry.toRecord(payload), entry.origin).position;
-            movedEndPosition = recordEndPosition;
-            entriesByPosition.put(entry.position, entry);
-        }
-    }
-
     /** Reads one page of the durable, unfinished records from {@code minPosition} on, which is 0 or the end of a page. */
     void readUnfinishedRecords(long minPosition, Consumer<Page> callback) {
         long endPosition = Math.min(recordEndPosition, log.getDurablePosition());
         long startPosition = findUnfinishedPosition(minPosition);
-        if (startPosition >= endPosition && movedEndPosition > log.getDurablePosition()) {
-            log.awaitDurable(() -> readUnfinishedRecords(minPosition, callback));
-            return;
-        }
         if (startPosition >= endPosition) {
             callback.accept(new Page(List.of(), endPosition, true));
             return;
@@ -283,7 +252,7 @@ final class OutboxStore {
                 }
             }
             long nextPosition = scanned.endPosition();
-            callback.accept(new Page(records, nextPosition, nextPosition >= Math.max(endPosition, movedEndPosition)));
+            callback.accept(new Page(records, nextPosition, nextPosition >= endPosition));
         });
     }
 
@@ -406,7 +375,6 @@ final class OutboxStore {
     }
 
     private void indexEntry(OutboxEntry entry) {
-        indexedBytes += entry.getPayloadBytes() + RECORD_HEADER_BYTES;
         entriesByPosition.put(entry.position, entry);
         entriesById.put(entry.id, entry);
     }

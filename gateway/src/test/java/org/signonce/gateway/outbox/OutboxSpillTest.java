@@ -57,7 +57,7 @@ class OutboxSpillTest {
             machine.losePower();
             if (isDiskLost) {
                 machine.replaceDisk(new SimulatedDisk());
-                Outbox.initialize(machine.boot().getStorage(), OutboxKind.CERTIFICATES);
+                Outbox.initialize(machine.boot().getStorage());
                 machine.kill();
             }
             environment = machine.boot();
@@ -68,7 +68,6 @@ class OutboxSpillTest {
                     environment,
                     networkId,
                     GatewayConfig.DEFAULTS,
-                    OutboxKind.CERTIFICATES,
                     membership.numberPeerSites(List.of()),
                     INDEX_CAPACITY);
             outbox.start(this, Set.of());

@@ -15,11 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
-import org.junit.platform.commons.support.ReflectionSupport;
-import org.signonce.gateway.outbox.OutboxKind;
 import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Encodable;
@@ -79,17 +76,9 @@ class WireFormatTest {
     }
 
     static List<Method<?, ?>> listProductionMethods() {
-        return Stream.concat(DecoderCatalog.findMethods().stream(), findOutboxMethods())
+        return DecoderCatalog.findMethods().stream()
                 .filter(method -> method.id() < FIRST_TEST_METHOD_ID)
                 .toList();
-    }
-
-    /** These methods are not constants, so the catalog omits them. */
-    private static Stream<Method<?, ?>> findOutboxMethods() {
-        return Arrays.stream(OutboxKind.class.getDeclaredMethods())
-                .filter(factory -> factory.getReturnType() == Method.class && factory.getParameterCount() == 0)
-                .flatMap(factory -> Arrays.stream(OutboxKind.values())
-                        .map(kind -> (Method<?, ?>) ReflectionSupport.invokeMethod(factory, kind)));
     }
 
     private static void recordSnapshot(Collection<Method<?, ?>> methods)

@@ -1,4 +1,4 @@
-package org.signonce.gateway.group;
+package org.signonce.gateway.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.signonce.gateway.group;
+package org.signonce.gateway.registry;
 
 import java.time.Duration;
 import java.util.ArrayDeque;

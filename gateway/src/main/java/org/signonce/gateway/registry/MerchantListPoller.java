@@ -1,4 +1,4 @@
-package org.signonce.gateway.group;
+package org.signonce.gateway.registry;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
