@@ -76,11 +76,12 @@ class HomeSimulationTest {
         fixture.run(2_500);
         for (int index = 0; index < 3 * groupCount; index++) {
             assertThat(fixture.decide(index, fixture.createSpend(++idCount, 0))).isEqualTo(Decision.THIS_SPEND);
+            assertThat(fixture.decide(0, fixture.createSpend(idCount, 1))).isEqualTo(Decision.OTHER_SPEND);
         }
         for (long id = idCount; id > 0; id -= 3) {
             fixture.decide(random.nextInt(3 * groupCount), fixture.createSpend(id, 9));
         }
-        assertThat(decisionCounts).containsKeys(Decision.THIS_SPEND, Decision.OTHER_SPEND, Decision.UNDECIDED);
+        assertThat(decisionCounts).containsKeys(Decision.THIS_SPEND, Decision.UNDECIDED);
     }
 
     /** The gateways get the new directory one at a time, at their next restart. */
