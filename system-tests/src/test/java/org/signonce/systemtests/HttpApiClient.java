@@ -100,7 +100,7 @@ final class HttpApiClient implements AutoCloseable {
             builder.POST(HttpRequest.BodyPublishers.ofString(body instanceof String text ? text : Json.format(body)));
         }
         List<Reply> replies = new ArrayList<>();
-        ClusterExtension.waitUntil(path + " gives a status below 503", () -> {
+        ClusterExtension.waitUntil(path + " gives a status below 503 or a reason", () -> {
             HttpResponse<String> response = client.send(builder.build(), HttpResponse.BodyHandlers.ofString());
             Reply reply = new Reply(response.statusCode(), response.body());
             if (reply.status() == 200) {
@@ -114,7 +114,7 @@ final class HttpApiClient implements AutoCloseable {
                 DOCUMENT.checkValue("/components/schemas/Error", reply.parseBody());
             }
             replies.add(reply);
-            return reply.status() < 503;
+            return reply.status() < 503 || reply.parseBody().path("error").has("reason");
         });
         return replies.getLast();
     }
