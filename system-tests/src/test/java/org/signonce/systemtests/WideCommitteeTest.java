@@ -107,7 +107,7 @@ class WideCommitteeTest {
 
             assertThat(second.votes()).hasSize(THRESHOLD - 1);
             assertThat(submitCertificate(second)).isEqualTo(Outcome.INSUFFICIENT_VOTES);
-            assertThat(submitWithoutReversal(spends.second).refusal()).isEqualTo(RefusalCode.CONFLICT);
+            assertThat(submitWithoutReversal(spends.second).reason()).isEqualTo(RefusalCode.CONFLICT);
         }
     }
 
