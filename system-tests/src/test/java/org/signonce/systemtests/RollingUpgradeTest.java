@@ -38,6 +38,7 @@ import org.signonce.testkit.workload.WorkloadFile;
 class RollingUpgradeTest {
     private static final long ORDER_SEED = Long.getLong("signonce.seed", 1);
     private static final int FIRST_RUN_SECONDS = 30;
+    private static final int MAX_RUN_SECONDS = 120;
     private static final int MARGIN_SECONDS = 10;
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(300);
     private static final String TOPOLOGY =
@@ -81,8 +82,9 @@ class RollingUpgradeTest {
                 for (int durationSeconds = FIRST_RUN_SECONDS; !remainingNodes.isEmpty(); ) {
                     int initialCount = remainingNodes.size();
                     runCheckedLoad(durationSeconds, new UpgradeScenario(remainingNodes, program, idProbe, release));
-                    durationSeconds = MARGIN_SECONDS
-                            + durationSeconds * remainingNodes.size() / (initialCount - remainingNodes.size());
+                    int expectedSeconds =
+                            durationSeconds * remainingNodes.size() / (initialCount - remainingNodes.size());
+                    durationSeconds = Math.min(MAX_RUN_SECONDS, expectedSeconds + MARGIN_SECONDS);
                 }
 
                 runCommand("acquirer", "rotate-key");
