@@ -52,6 +52,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is full within 6 hours.", runbook: "A disk is slow or full"}
+      - alert: MirrorIndexMissing
+        expr: signonce_ledger_mirror_index_current == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no index of settled coins, so evidence needs its primary.", runbook: "Memory runs out"}
       - alert: HeapExhausted
         expr: min_over_time(signonce_heap_used_bytes[10m]) / signonce_heap_limit_bytes > 0.85
         labels: {severity: warning}

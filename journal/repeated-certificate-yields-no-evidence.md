@@ -10,7 +10,7 @@
 
 **Cost.** Repetitions use the ledger's share of the watchtowers' index.
 
-**Unchanged.** A claim is against the equivocators of its first certificate. An operator that a later one convicts is not added to it.
+**Unchanged in 0.4.0,** and [fixed in 0.5.0](claims-of-further-certificates.md). A claim is against the equivocators of its first certificate. An operator that a later one convicts is not added to it.
 The first certificate still makes at least 2k-n bonds liable. Bonds are in partition 0, and each way to tell it of another operator breaks a program of 0.3.0. None was implemented:
 
 | Design | Obstacle |
@@ -20,4 +20,4 @@ The first certificate still makes at least 2k-n bonds liable. Bonds are in parti
 | The same, after the first claim's windows have ended | It needs a queue in the snapshot, and the checker of 0.3.0 reports a spend that is claimed twice |
 | Partition 0 adds the operator of each conviction that names the spend | The checker of 0.3.0 reports the payment as a wrong share, and only an operator's first conviction is sent |
 
-**Tests.** `CertificateForwarderTest`. `ClaimTest.equivocatorOfASecondCertificateIsLiableForTheClaim` is expected to fail.
+**Tests.** `CertificateForwarderTest`.

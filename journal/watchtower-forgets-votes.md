@@ -30,6 +30,6 @@ scans the log after the snapshot. It does so only while the primary is silent, f
 
 - The second share is bounded too, at about 100,000 uncertified spends (calculated), and an owner can cause that many.
 - A surplus vote, which is in no certificate of its settled spend, leaves as before. There are as many of those as spends.
-- The mirror's scan grows with the snapshot. It was measured only on a small ledger, and will miss the 5 s with many millions of locks or a long queue of conflicts.
+- The mirror's scan grows with the snapshot. It was measured only on a small ledger, and will miss the 5 s with many millions of locks or a long queue of conflicts. [An index replaced it](comparing-votes-with-the-ledger.md).
 
 Evidence beyond 20,000 for one operator is dropped on purpose: it is convicted by the first.

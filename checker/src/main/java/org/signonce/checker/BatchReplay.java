@@ -19,6 +19,7 @@ import org.signonce.checker.wire.LedgerEntry.BondRelease;
 import org.signonce.checker.wire.LedgerEntry.BondReturn;
 import org.signonce.checker.wire.LedgerEntry.Claim;
 import org.signonce.checker.wire.LedgerEntry.ClaimCancellation;
+import org.signonce.checker.wire.LedgerEntry.ClaimExtension;
 import org.signonce.checker.wire.LedgerEntry.ClaimPayment;
 import org.signonce.checker.wire.LedgerEntry.ClaimPromotion;
 import org.signonce.checker.wire.LedgerEntry.ClaimRefund;
@@ -178,6 +179,7 @@ final class BatchReplay {
             case ClaimCancellation _,
                     Conviction _,
                     CommitteeRegistration _,
+                    ClaimExtension _,
                     ClaimPromotion _,
                     Policy _,
                     AcquirerChange _,

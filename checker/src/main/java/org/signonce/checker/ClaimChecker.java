@@ -2,6 +2,7 @@ package org.signonce.checker;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.signonce.checker.wire.LedgerEntry;
 import org.signonce.checker.wire.LedgerEntry.BondCredit;
 import org.signonce.checker.wire.LedgerEntry.Claim;
 import org.signonce.checker.wire.LedgerEntry.ClaimCancellation;
+import org.signonce.checker.wire.LedgerEntry.ClaimExtension;
 import org.signonce.checker.wire.LedgerEntry.ClaimPayment;
 import org.signonce.checker.wire.LedgerEntry.ClaimPromotion;
 import org.signonce.checker.wire.LedgerEntry.PartialPayment;
@@ -29,6 +31,8 @@ final class ClaimChecker {
 
         /** The operators whose bonds have not yet paid out while the claim was pending. */
         final Set<Bytes32> pendingOperators = new HashSet<>();
+
+        final Set<Bytes32> liableOperators = new HashSet<>();
 
         long bondPaidAmount;
         boolean isPriority;
@@ -61,6 +65,7 @@ final class ClaimChecker {
     void applyEntry(LedgerEntry entry, long height) {
         // A bond pays after the operations of a batch and before its credits.
         boolean isCredit = entry instanceof Claim
+                || entry instanceof ClaimExtension
                 || entry instanceof ClaimPromotion
                 || entry instanceof ClaimCancellation
                 || entry instanceof BondCredit;
@@ -69,6 +74,7 @@ final class ClaimChecker {
             case PartialPayment payment ->
                 getOrCreateState(payment.spendId()).partialPayments.add(payment);
             case Claim claim -> addClaim(claim, height);
+            case ClaimExtension(Claim added) -> extendClaim(added, height);
             case ClaimPromotion promotion -> getOrCreateState(promotion.spendId()).isPriority = true;
             case ClaimCancellation cancellation -> getOrCreateState(cancellation.spendId()).isCancelled = true;
             case ClaimPayment payment -> addPayment(payment, height);
@@ -124,10 +130,31 @@ final class ClaimChecker {
             findings.addViolation(Check.CLAIM_MISMATCH, "spend %s is claimed twice", claim.spendId());
         }
         state.claim = claim;
-        state.pendingOperators.addAll(claim.operators());
         state.isPriority |= claim.isPriority();
+        addOperators(state, claim.operators(), height);
+    }
+
+    private void extendClaim(Claim added, long height) {
+        ClaimState state = getOrCreateState(added.spendId());
+        if (state.claim == null
+                || state.isCancelled
+                || !Collections.disjoint(state.liableOperators, added.operators())) {
+            findings.addViolation(
+                    Check.CLAIM_MISMATCH,
+                    "batch %d adds the operators %s to spend %s, which has no claim, or one against them",
+                    height,
+                    added.operators(),
+                    added.spendId());
+        } else if (state.getOutstandingAmount() > 0) {
+            addOperators(state, added.operators(), height);
+        }
+    }
+
+    private void addOperators(ClaimState state, List<Bytes32> operators, long height) {
+        state.liableOperators.addAll(operators);
+        state.pendingOperators.addAll(operators);
         if (windowBatchCount > 0) {
-            claim.operators().forEach(operator -> windowEndHeights.putIfAbsent(operator, height + windowBatchCount));
+            operators.forEach(operator -> windowEndHeights.putIfAbsent(operator, height + windowBatchCount));
         }
     }
 

@@ -18,6 +18,7 @@ import org.signonce.checker.wire.LedgerEntry.BondRelease;
 import org.signonce.checker.wire.LedgerEntry.BondReturn;
 import org.signonce.checker.wire.LedgerEntry.Claim;
 import org.signonce.checker.wire.LedgerEntry.ClaimCancellation;
+import org.signonce.checker.wire.LedgerEntry.ClaimExtension;
 import org.signonce.checker.wire.LedgerEntry.ClaimPayment;
 import org.signonce.checker.wire.LedgerEntry.ClaimPromotion;
 import org.signonce.checker.wire.LedgerEntry.ClaimRefund;
@@ -185,7 +186,7 @@ final class EventRouter {
                 routeToNetwork(location);
             }
             case GenesisBond _, BondCredit _, BondRelease _, BondReturn _, Policy _ -> routeToNetwork(location);
-            case PartialPayment _, Claim _, ClaimPromotion _, ClaimCancellation _, ClaimPayment _ ->
+            case PartialPayment _, Claim _, ClaimExtension _, ClaimPromotion _, ClaimCancellation _, ClaimPayment _ ->
                 routeToNetwork(location);
             case CommitteeRegistration _, Conviction _, AcquirerChange _ -> routeToNetwork(location);
             case Ignored _ -> {}

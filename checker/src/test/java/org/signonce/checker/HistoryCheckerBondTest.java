@@ -185,6 +185,34 @@ class HistoryCheckerBondTest extends HistoryMutation {
             expectViolationIf(isViolation, Check.CLAIM_WINDOW);
         }
 
+        /** The first bond leaves 35 of the claim unpaid. The second has enough, and its window ends in batch 12. */
+        @ParameterizedTest
+        @CsvSource({"35, ", "34, CLAIM_SHARE", "0, CLAIM_WINDOW"})
+        void reportsAnAddedOperatorWhoseBondDoesNotPayTheRest(long amount, Check expected) throws Exception {
+            TestKey addedOperator = history.operators.get(1);
+            history.ledger.addEntry(12, bondPayer, addedOperator, 1000);
+            sealWithClaimWindowUntilOpen(8);
+            payClaim(accepted, history.merchant, 30);
+            payClaim(firstOwn, bondPayer, 35);
+            payClaim(secondOwn, bondPayer, 25);
+            history.ledger.addEntry(52, firstOwn.id(), bondPayer, 70, 1, addedOperator, 0, RELEASE_HEIGHT);
+            history.sealUntilOpen(12);
+            if (amount > 0) {
+                history.ledger.addEntry(10, firstOwn.id(), addedOperator, bondPayer, amount);
+                history.ledger.addEntry(32, bondPayer, amount);
+            }
+
+            expectViolationIf(expected != null, expected);
+        }
+
+        @Test
+        void reportsAnOperatorThatIsAddedToAClaimTwice() throws Exception {
+            history.ledger.addEntry(44, accepted.id());
+            history.ledger.addEntry(52, firstOwn.id(), bondPayer, 70, 1, equivocator, 0, RELEASE_HEIGHT);
+
+            expectViolations(Check.CLAIM_MISMATCH);
+        }
+
         private void sealWithClaimWindowUntilOpen(long height) throws Exception {
             history.claimWindowMillis = 3 * TestLedger.INTERVAL_MILLIS + 1;
             history.ledger.addEntry(44, accepted.id());

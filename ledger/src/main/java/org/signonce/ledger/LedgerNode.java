@@ -59,6 +59,7 @@ public final class LedgerNode implements Node {
     private @Nullable DiskSpace diskSpace;
     private @Nullable HistoryReplica replica;
     private @Nullable SnapshotFollower follower;
+    private @Nullable MirrorConflictService mirrorConflicts;
     private boolean isStopped;
 
     public LedgerNode(
@@ -134,9 +135,10 @@ public final class LedgerNode implements Node {
             startPrimary(store, replica, diskSpace);
         } else {
             var mirror = new LogMirror(environment, store, diskSpace, replica::markIncomplete);
-            new MirrorConflictService(environment, routing.directory(), store, mirror).register();
             follower = new SnapshotFollower(environment, store, replica, mirror);
             follower.start();
+            mirrorConflicts = new MirrorConflictService(environment, routing.directory(), store, follower);
+            mirrorConflicts.start();
         }
     }
 
@@ -211,6 +213,9 @@ public final class LedgerNode implements Node {
         if (store != null && replica != null) {
             status.put("log_bytes", store.getLog().getDurablePosition());
             status.putAll(replica.getStatus());
+        }
+        if (mirrorConflicts != null) {
+            status.put("is_index_current", mirrorConflicts.isIndexCurrent());
         }
         if (diskSpace != null) {
             status.put("disk_space", diskSpace.getLevel().name().toLowerCase(Locale.ROOT));

@@ -1,7 +1,6 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +14,6 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
-import org.signonce.protocol.Evidence;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.SignedSpend;
@@ -181,22 +179,17 @@ class ClaimTest {
     void equivocatorOfASecondCertificateIsLiableForTheClaim() {
         PublicKey bondedEquivocator = ledger.keys.committee.operators().get(1);
         ledger.postBond(bondedEquivocator, 1000);
-        Certificate settled = ledger.certify(ledger.createSpend(lock, 0, 300, owner), 0, 1, 2);
-        ledger.submit(settled);
+        settle(lock, 0, 300);
         SignedSpend payment = ledger.createSpend(lock, 0, 300, firstMerchant);
         Certificate second = ledger.certify(payment, 1, 3, 4);
-        Evidence evidence = Evidence.extract(settled, second).getFirst();
 
         Decision decision = ledger.submit(certify(payment));
         assertThat(ledger.submitAsAcquirer(second)).isEqualTo(decision);
-        ledger.<Decision>call(callback -> ledger.client.submitEvidence(evidence, callback));
         ledger.awaitConfirmed(decision.height() + 2 * SimulatedLedger.CLAIM_WINDOW_BATCHES);
 
         assertThat(ledger.getBondDetails(bondedEquivocator).status().isFrozen()).isTrue();
-        long bondPaidAmount = ledger.getSpendDetails(payment.spend()).bondPaidAmount();
-        expectFailure(
-                "a claim is against the equivocators of its first certificate only",
-                () -> assertThat(bondPaidAmount).isEqualTo(300));
+        assertAmounts(second, 0, 300, 0);
+        assertThat(ledger.getAccountDetails(firstMerchant).reservedAmount()).isEqualTo(300);
     }
 
     /** Ledger time can run 5% faster than the wall clock by which a gateway meets the accept margin. */

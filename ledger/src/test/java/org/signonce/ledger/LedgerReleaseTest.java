@@ -266,8 +266,10 @@ class LedgerReleaseTest {
                 .map(Evidence::operator)
                 .isEqualTo(ledger.keys.committee.operators().subList(2, 5));
         assertThat(ledger.<List<List<Certificate>>>call(
-                        callback -> ledger.client.findConflicts(List.of(first.spend()), callback)))
-                .containsExactly(List.of());
+                                callback -> ledger.client.findConflicts(List.of(first.spend()), callback))
+                        .getFirst())
+                .extracting(Certificate::id)
+                .containsExactly(late.id());
     }
 
     @Test

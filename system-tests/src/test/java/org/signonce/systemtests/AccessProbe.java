@@ -56,6 +56,7 @@ import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PaymentEvent;
@@ -162,6 +163,10 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_SPEND_VERDICTS, List.of(payment.signedSpend()));
         callMethod(GatewayMethods.GET_PENDING_REASONS, List.of(payment.signedSpend()));
         callMethod(LedgerMethods.FIND_CONFLICTS, spends);
+        callMethod(
+                OverlapMethods.FIND_OVERLAPS,
+                List.of(new OverlapMethods.VotedRange(
+                        Hash.ZERO, payment.spend().inputs().getFirst())));
         var lookup = new PaymentLookup(credential, payment.spend().paymentId());
         callMethod(GatewayMethods.FIND_PAYMENT, lookup);
         callMethod(GatewayMethods.RECORD_ACCEPTANCE, lookup);

@@ -2,10 +2,7 @@ package org.signonce.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.client.Terminal;
@@ -14,14 +11,9 @@ import org.signonce.client.terminal.Tap;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Input;
-import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
-import org.signonce.protocol.PaymentId;
-import org.signonce.protocol.Spend;
-import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.crypto.Hash;
-import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 
@@ -42,14 +34,14 @@ class ClaimRankSystemTest {
         Tap tap = terminal.beginTap(1000);
         Payment payment = wallet.pay(tap.getInvoice());
         Hash lockId = payment.spend().inputs().getFirst().lockId();
-        submitAnonymously(certifySpendToOwner(owner, new Input(lockId, 900, 999_100)));
+        submitAnonymously(OperatorVotes.certifySpendToOwner(CLUSTER, owner, new Input(lockId, 900, 999_100)));
 
         assertThat(terminal.submit(tap, payment, ClusterExtension.TAP_TIMEOUT).isAccepted())
                 .isTrue();
         ClusterExtension.waitUntil(
                 "the gateway has submitted the claim",
                 () -> CLUSTER.getLedger().getClaimTotals(merchant).claimCount() == 1);
-        Certificate ownClaim = certifySpendToOwner(owner, new Input(lockId, 0, 1_000_000));
+        Certificate ownClaim = OperatorVotes.certifySpendToOwner(CLUSTER, owner, new Input(lockId, 0, 1_000_000));
         submitAnonymously(ownClaim);
         ClusterExtension.waitUntil(
                 "the bonds have paid",
@@ -61,24 +53,6 @@ class ClaimRankSystemTest {
                 "the merchant has the price",
                 () -> CLUSTER.getLedger().getAccount(merchant).balance() == 1000);
         assertThat(CLUSTER.getLedger().getClaimTotals(merchant)).isEqualTo(new ClaimTotals(1, 100, 100, 0));
-    }
-
-    private static Certificate certifySpendToOwner(SigningKey owner, Input input) {
-        NetworkId networkId = CLUSTER.getNetwork().parameters().networkId();
-        PublicKey account = owner.getPublicKey();
-        var spend = new Spend(
-                networkId,
-                account,
-                0,
-                List.of(input),
-                new Payee.Account(account),
-                PaymentId.createRandom(0, new Random(1)));
-        List<Vote> votes = IntStream.range(
-                        0, CLUSTER.getNetwork().committees().getFirst().size())
-                .mapToObj(index ->
-                        Vote.sign(networkId, spend.id(), CLUSTER.getDeployment().readOperatorKey(index)))
-                .toList();
-        return new Certificate(spend.sign(owner), votes);
     }
 
     private static void submitAnonymously(Certificate certificate) {

@@ -2,6 +2,9 @@ package org.signonce.watchtower;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
@@ -23,9 +27,11 @@ import org.signonce.protocol.VoterScanner;
 import org.signonce.protocol.api.watchtower.VoteReport;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.metrics.Counter;
 
 /**
@@ -42,6 +48,7 @@ final class OverlapDetector {
     /** Beyond this many matches with itself, a repeated spend is verified and then stored only for new voters. */
     private static final int MAX_UNVERIFIED_REPEATS = 2 * Spend.MAX_INPUTS;
 
+    /** Beyond this, a spend yields evidence only against further operators. */
     private static final int MAX_EVIDENCE_PER_SPEND = 256;
 
     private final Environment environment;
@@ -49,35 +56,29 @@ final class OverlapDetector {
     private final OperatorTable operators;
     private final VoteIndex index;
     private final Consumer<Evidence> evidenceListener;
-    private final ConflictListener conflictListener;
+    private final SettledSpendComparer settledSpends;
     private final BiConsumer<ReportSource, VoteLog.Entry> indexListener;
     private final Counter reportedSpends;
     private final Counter verifiedSpends;
 
-    /** Receives the valid votes of a spend that met a conflict refusal. */
-    @FunctionalInterface
-    interface ConflictListener {
-        void onConflict(ReportSource source, Certificate certificate);
-    }
-
     private record ScannedBundle(List<SignedSpend> spends, long[] voterMasks) {}
 
-    private record Comparison(Certificate certificate, List<VoteIndex.Match> matches) {}
+    /** @param voterMasks the mask of each vote of {@code certificate} */
+    private record Comparison(Certificate certificate, long[] voterMasks, List<VoteIndex.Match> matches) {}
 
     OverlapDetector(
             Environment environment,
-            NetworkId networkId,
+            NetworkDirectory directory,
             OperatorTable operators,
             VoteIndex index,
             Consumer<Evidence> evidenceListener,
-            ConflictListener conflictListener,
             BiConsumer<ReportSource, VoteLog.Entry> indexListener) {
         this.environment = environment;
-        this.networkId = networkId;
+        this.networkId = directory.parameters().networkId();
         this.operators = operators;
         this.index = index;
         this.evidenceListener = evidenceListener;
-        this.conflictListener = conflictListener;
+        this.settledSpends = new SettledSpendComparer(environment, directory, this::verifyVotes, evidenceListener);
         this.indexListener = indexListener;
         this.reportedSpends =
                 environment.getMetrics().getCounter("signonce_watchtower_spends_total", "Spends in vote reports.");
@@ -99,6 +100,9 @@ final class OverlapDetector {
             if (voterMask == 0) {
                 continue;
             }
+            if (!report.conflictRefused()) {
+                settledSpends.addSpend(source, spend, report.encodedBundle(), spendIndex);
+            }
             if (report.conflictRefused() || needsVerification(matchSpend(bundle, spendIndex, spend, voterMask))) {
                 suspects.set(spendIndex);
                 bundle.uncertified().clear(spendIndex);
@@ -112,8 +116,9 @@ final class OverlapDetector {
         if (!suspects.isEmpty()) {
             verifiedSpends.add(suspects.cardinality());
             source.verifyingBytes += report.encodedBundle().length;
-            environment.offload(
-                    () -> keepValidVotes(selectCertificates(report.encodedBundle(), suspects), _ -> true),
+            verifyVotes(
+                    report.encodedBundle(),
+                    suspects,
                     certificates -> addVerified(
                             source,
                             report.conflictRefused(),
@@ -122,15 +127,22 @@ final class OverlapDetector {
         }
     }
 
+    private void verifyVotes(byte[] encodedBundle, BitSet spendIndexes, Consumer<List<Certificate>> callback) {
+        environment.offload(() -> keepValidVotes(selectCertificates(encodedBundle, spendIndexes), _ -> true), callback);
+    }
+
     /** Runs {@code onFinished} once the valid votes are indexed and their evidence is published. */
     void addUntrusted(
             ReportSource source, boolean conflictRefused, List<Certificate> certificates, Runnable onFinished) {
         reportedSpends.add(certificates.size());
         verifiedSpends.add(certificates.size());
         Predicate<PublicKey> isAdmitted = operators.getUnconvicted()::contains;
-        environment.offload(
-                () -> keepValidVotes(certificates, isAdmitted),
-                verified -> addVerified(source, conflictRefused, verified, onFinished));
+        environment.offload(() -> keepValidVotes(certificates, isAdmitted), verified -> {
+            byte[] encodedBundle = addVerified(source, conflictRefused, verified, onFinished);
+            for (int spendIndex = 0; spendIndex < verified.size() && !conflictRefused; spendIndex++) {
+                settledSpends.addSpend(source, verified.get(spendIndex).spend(), encodedBundle, spendIndex);
+            }
+        });
     }
 
     /** Indexes the entries of the valid {@code statements} like votes, and compares them with their operators' votes. */
@@ -312,8 +324,8 @@ final class OverlapDetector {
         return List.copyOf(votesByOperator.values());
     }
 
-    /** Querying and adding in one step ensures that of two conflicting spends the later one finds the earlier. */
-    private void addVerified(
+    /** Returns the encoded bundle. Querying and adding in one step ensures that of two conflicting spends the later one finds the earlier. */
+    private byte[] addVerified(
             ReportSource source, boolean conflictRefused, List<Certificate> certificates, Runnable onFinished) {
         VoteIndex.Bundle bundle = new VoteIndex.Bundle(new CertificateBundle(certificates).encode(), true, source);
         List<Comparison> comparisons = new ArrayList<>();
@@ -328,10 +340,15 @@ final class OverlapDetector {
             }
             matches.removeIf(VoteIndex.Match::sameSpend);
             if (!matches.isEmpty()) {
-                comparisons.add(new Comparison(certificate, matches));
+                comparisons.add(new Comparison(
+                        certificate,
+                        certificate.votes().stream()
+                                .mapToLong(vote -> operators.getMask(vote.operator()))
+                                .toArray(),
+                        matches));
             }
             if (conflictRefused) {
-                conflictListener.onConflict(source, certificate);
+                settledSpends.addConflict(source, certificate);
             }
         }
         logBundle(bundle, indexed);
@@ -339,6 +356,7 @@ final class OverlapDetector {
             evidence.forEach(evidenceListener);
             onFinished.run();
         });
+        return bundle.encoded();
     }
 
     /** Returns whether the index holds this spend many times, and has a verified vote of each of these voters. */
@@ -359,21 +377,49 @@ final class OverlapDetector {
 
     private List<Evidence> extractEvidence(List<Comparison> comparisons) {
         IdentityHashMap<byte[], List<Certificate>> decodedBundles = new IdentityHashMap<>();
+        return comparisons.stream()
+                .flatMap(comparison -> extractEvidence(comparison, decodedBundles).stream())
+                .toList();
+    }
+
+    /** Neither the repetitions of one spend nor the many spends of one operator hide another equivocation. */
+    private List<Evidence> extractEvidence(
+            Comparison comparison, IdentityHashMap<byte[], List<Certificate>> decodedBundles) {
+        Certificate certificate = comparison.certificate();
         List<Evidence> evidence = new ArrayList<>();
-        for (Comparison comparison : comparisons) {
-            int limit = evidence.size() + MAX_EVIDENCE_PER_SPEND;
-            for (VoteIndex.Match match : comparison.matches()) {
-                if (evidence.size() >= limit) {
-                    break;
-                }
-                if (match.bundle().isStatement()) {
-                    Statement statement =
-                            Statement.CODEC.decode(networkId, match.bundle().encoded());
-                    evidence.addAll(Evidence.extract(comparison.certificate(), List.of(statement)));
-                } else {
-                    findCertificate(match, decodedBundles)
-                            .ifPresent(stored -> evidence.addAll(Evidence.extract(stored, comparison.certificate())));
-                }
+        Map<PublicKey, Set<Hash>> namedIdsByOperator = new HashMap<>();
+        for (VoteIndex.Match match : comparison.matches()) {
+            boolean isFull = evidence.size() >= MAX_EVIDENCE_PER_SPEND;
+            List<Vote> votes = IntStream.range(0, certificate.votes().size())
+                    .filter(voteIndex -> (comparison.voterMasks()[voteIndex] & match.voterMask()) != 0)
+                    .mapToObj(certificate.votes()::get)
+                    .filter(vote -> !isFull || !namedIdsByOperator.containsKey(vote.operator()))
+                    .toList();
+            if (votes.isEmpty()) {
+                continue;
+            }
+            List<Evidence> found = match.bundle().isStatement()
+                    ? Evidence.extract(
+                            new Certificate(certificate.signedSpend(), votes),
+                            List.of(Statement.CODEC.decode(
+                                    networkId, match.bundle().encoded())))
+                    : findCertificate(match, decodedBundles)
+                            .map(stored -> Evidence.extract(
+                                    stored,
+                                    new Certificate(
+                                            certificate.signedSpend(),
+                                            votes.stream()
+                                                    .filter(vote -> !namedIdsByOperator
+                                                            .getOrDefault(vote.operator(), Set.of())
+                                                            .contains(stored.id()))
+                                                    .toList())))
+                            .orElse(List.of());
+            for (Evidence piece : found) {
+                evidence.add(piece);
+                Collections.addAll(
+                        namedIdsByOperator.computeIfAbsent(piece.operator(), _ -> new HashSet<>()),
+                        piece.firstSpend().id(),
+                        piece.getSecondId());
             }
         }
         return evidence;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.crypto.Hash;
+import org.signonce.runtime.IntervalForest;
 
 /**
  * The ranges of recently reported spends, with the encoded bundles that hold their votes. Each source has its own

@@ -94,11 +94,10 @@ public final class WatchtowerNode implements Node {
         this.ledger = new LedgerLink(environment, directory, this::addCommittees, this::addEvidence);
         this.detector = new OverlapDetector(
                 environment,
-                networkId,
+                directory,
                 operators,
                 index,
                 this::addEvidence,
-                ledger::queryConflict,
                 (source, entry) -> Objects.requireNonNull(voteLogs.get(source)).appendEntry(entry));
         for (String acquirer : acquirers) {
             uncertifiedVotes.put(

@@ -29,6 +29,7 @@ import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.watchtower.VoteReport;
@@ -305,6 +306,21 @@ class WatchtowerNodeTest {
         assertThat(listConvicted()).contains(network.committee.operators().get(1));
     }
 
+    /** Member 1 equivocates on one end of the spend, and member 0 on each other coin. */
+    @ParameterizedTest
+    @CsvSource({"0", "299"})
+    void manyEquivocationsOfOneOperatorHideNoOther(int hiddenOffset) {
+        reportFrom(
+                gateway,
+                IntStream.range(0, 300)
+                        .mapToObj(offset -> certify(offset, 1, offset == hiddenOffset ? 1 : 0))
+                        .toArray(Certificate[]::new));
+
+        reportFrom(gateway, certify(0, 300, 0, 1));
+
+        assertThat(listConvicted()).contains(network.committee.operators().get(1));
+    }
+
     @Test
     void acceptsSubmittedEvidenceOnlyIfItIsValidAndAgainstARegisteredOperator() {
         Certificate first = certify(0, 100, 0);
@@ -352,13 +368,7 @@ class WatchtowerNodeTest {
         LedgerRouting routing = new LedgerRouting(directory);
         Certificate settled = certify(0, 100, 0, 1, 2);
         int partition = routing.getSpendPartition(settled.spend());
-        simulation
-                .addMachine(routing.getPrimary(partition))
-                .boot()
-                .getNetwork()
-                .register(
-                        LedgerMethods.FIND_CONFLICTS,
-                        (_, _, responder) -> responder.respond(new CertificateBundle(List.of(settled))));
+        startLedgerNode(routing.getPrimary(partition), settled);
         Certificate otherRace = Stream.generate(network::createKey)
                 .map(key -> network.certify(network.createPayment(key, network.createLock(key, 10), 0, 10), 1))
                 .filter(certificate -> routing.getSpendPartition(certificate.spend()) != partition)
@@ -402,19 +412,37 @@ class WatchtowerNodeTest {
         assertThat(listConvicted()).isEqualTo(listOperators(0, 1));
     }
 
+    /** The ledger never sees the surplus vote, so no node can supply it. */
     @Test
-    void busySourceForgetsNoSurplusVote() {
-        Payment certified = network.createPayment(owner, lock, 0, 1);
-        reportFrom(gateway, network.certify(certified, 0, 1, 2), network.certify(certified, 3));
+    void forgottenVoteThatIsInNoCertificateYieldsNoEvidence() {
+        Payment payment = network.createPayment(owner, lock, 0, 1);
+        Certificate settled = network.certify(payment, 0, 1, 2);
+        startLedgerNode(getLedgerNodes(settled).mirror(), settled);
+        reportFrom(gateway, settled, network.certify(payment, 3));
         for (int offset = 1; offset < 500; offset++) {
             reportFrom(gateway, certify(offset, 1, 0, 1, 2, 3, 4));
         }
 
-        reportFrom(gateway, certify(0, 1, 3));
+        reportFrom(gateway, certify(0, 1, 2, 3));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(listConvicted()).isEqualTo(listOperators(2, 3));
+    }
+
+    /** The partition is down, so the first certificate waits in a gateway's outbox. */
+    @Test
+    void busySourceForgetsNoCertificateThatTheLedgerLacks() {
+        reportFrom(gateway, certify(0, 1, 0, 1, 2));
+        for (int offset = 1; offset < 500; offset++) {
+            reportFrom(gateway, certify(offset, 1, 0, 1, 2, 3, 4));
+        }
+
+        reportFrom(gateway, certify(0, 1, 2, 3, 4));
+        simulation.runFor(Duration.ofSeconds(5));
 
         ExpectedFailure.expectFailure(
-                "a busy watchtower forgets a vote that its spend's certificate omits",
-                () -> assertThat(listConvicted()).isEqualTo(listOperators(3, 4)));
+                "in a long ledger outage, a busy watchtower forgets a certificate that has not settled",
+                () -> assertThat(listConvicted()).isEqualTo(listOperators(2, 3)));
     }
 
     @Test
@@ -436,32 +464,75 @@ class WatchtowerNodeTest {
         assertThat(listConvicted()).isEqualTo(listOperators(0, 1));
     }
 
+    /** The watchtowers have never seen the settled certificate. Without a conflict refusal, the second spend has a certificate too. */
     @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void mirrorIsAskedWhileThePrimaryIsDownOrSilent(boolean isSilent) {
+    @CsvSource({
+        "true, false, true", "true, true, true", "false, false, true", "false, true, true",
+        "true, false, false", "true, true, false", "false, false, false", "false, true, false"
+    })
+    void otherLedgerNodeIsAskedWhileOneIsDownOrSilent(boolean isPrimaryDown, boolean isSilent, boolean isRefused) {
         Certificate settled = certify(0, 100, 0, 1, 2);
-        NetworkDirectory.LedgerPartition nodes =
-                directory.ledgerPartitions().get(new LedgerRouting(directory).getSpendPartition(settled.spend()));
-        simulation
-                .addMachine(nodes.mirror())
-                .boot()
-                .getNetwork()
-                .register(
-                        LedgerMethods.FIND_CONFLICTS,
-                        (_, _, responder) -> responder.respond(new CertificateBundle(List.of(settled))));
+        NetworkDirectory.LedgerPartition nodes = getLedgerNodes(settled);
+        startLedgerNode(isPrimaryDown ? nodes.mirror() : nodes.primary(), settled);
         if (isSilent) {
-            simulation
-                    .addMachine(nodes.primary())
-                    .boot()
-                    .getNetwork()
-                    .register(LedgerMethods.FIND_CONFLICTS, (_, _, _) -> {});
+            startLedgerNode(isPrimaryDown ? nodes.primary() : nodes.mirror(), settled)
+                    .pause();
         }
+        var client = new WatchtowerClient(gateway, directory);
 
-        new WatchtowerClient(gateway, directory)
-                .reportConflicts(0, new CertificateBundle(List.of(certify(0, 50, 0))).encode());
+        if (isRefused) {
+            client.reportConflicts(0, new CertificateBundle(List.of(certify(0, 50, 0))).encode());
+        } else {
+            client.reportVotes(
+                    0, new CertificateBundle(List.of(certify(100, 1, 0, 1, 2), certify(0, 50, 0, 3, 4))).encode());
+        }
         simulation.runFor(Duration.ofSeconds(3));
 
         assertThat(listConvicted()).isEqualTo(listOperators(0, 1));
+    }
+
+    @Test
+    void anonymousReportIsComparedWithTheLedger() {
+        Certificate settled = certify(0, 100, 0, 1, 2);
+        startLedgerNode(getLedgerNodes(settled).mirror(), settled);
+
+        reportFrom(stranger, certify(100, 1, 0), certify(0, 50, 1));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(listConvicted()).isEqualTo(listOperators(1, 2));
+    }
+
+    @Test
+    void reportWaitsForAPartitionWhoseNodesAreBothDown() {
+        Certificate settled = certify(0, 100, 0, 1, 2);
+        reportFrom(gateway, certify(0, 50, 0, 3, 4));
+        simulation.runFor(Duration.ofSeconds(20));
+
+        startLedgerNode(getLedgerNodes(settled).primary(), settled);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(listConvicted()).isEqualTo(listOperators(0, 1));
+    }
+
+    private NetworkDirectory.LedgerPartition getLedgerNodes(Certificate certificate) {
+        return directory.ledgerPartitions().get(new LedgerRouting(directory).getSpendPartition(certificate.spend()));
+    }
+
+    private SimulatedMachine startLedgerNode(Endpoint endpoint, Certificate settled) {
+        SimulatedMachine machine = simulation.addMachine(endpoint);
+        Environment node = machine.boot();
+        Input settledInput = settled.spend().inputs().getFirst();
+        node.getNetwork()
+                .register(
+                        OverlapMethods.FIND_OVERLAPS,
+                        (_, ranges, responder) -> responder.respond(OverlapMethods.listOverlapped(ranges.stream()
+                                .map(range -> range.input().overlaps(settledInput))
+                                .toList())));
+        node.getNetwork()
+                .register(
+                        LedgerMethods.FIND_CONFLICTS,
+                        (_, _, responder) -> responder.respond(new CertificateBundle(List.of(settled))));
+        return machine;
     }
 
     @Test

@@ -113,6 +113,8 @@ public sealed interface LedgerEntry {
     record Claim(Bytes32 spendId, Bytes32 payee, long amount, List<Bytes32> operators, boolean isPriority)
             implements LedgerEntry {}
 
+    record ClaimExtension(Claim added) implements LedgerEntry {}
+
     record ClaimPromotion(Bytes32 spendId) implements LedgerEntry {}
 
     record Policy(int minQuorumOverlap, long minBond) implements LedgerEntry {}
@@ -177,13 +179,8 @@ public sealed interface LedgerEntry {
             case 34 -> new BondCredit(Bytes32.readKey(in), Bytes32.ZERO, readAmount(in));
             case 35 ->
                 new RefundRequest(Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in));
-            case 36, 43 ->
-                new Claim(
-                        Bytes32.readHash(in),
-                        Bytes32.readKey(in),
-                        readAmount(in),
-                        readKeys(in),
-                        tag == 36 || in.get() == 1);
+            case 36, 43 -> readClaim(in, /* hasRank= */ tag == 43);
+            case 52 -> new ClaimExtension(readClaim(in, /* hasRank= */ true));
             case 37 -> new ClaimCancellation(Bytes32.readHash(in));
             case 38 -> readConviction(in, hasher);
             case 39, 49 -> readRegistration(in, /* hasRulesVersion3= */ tag == 49);
@@ -213,6 +210,11 @@ public sealed interface LedgerEntry {
 
     private static long readAmount(ByteBuffer in) {
         return Wire.readVarint(in);
+    }
+
+    private static Claim readClaim(ByteBuffer in, boolean hasRank) {
+        return new Claim(
+                Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in), readKeys(in), !hasRank || in.get() == 1);
     }
 
     private static LedgerEntry readReturnsMove(ByteBuffer in, DomainHasher hasher) {

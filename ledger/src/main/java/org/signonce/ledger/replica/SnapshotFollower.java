@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogMirror;
 import org.signonce.runtime.Backoff;
@@ -26,6 +27,7 @@ public final class SnapshotFollower {
     /** Each attempt transfers the whole snapshot. */
     private final Backoff copyBackoff;
 
+    private boolean hasStarted;
     private boolean hasCaughtUp;
 
     public SnapshotFollower(Environment environment, StreamStore store, HistoryReplica replica, LogMirror mirror) {
@@ -44,6 +46,7 @@ public final class SnapshotFollower {
                 .createIoQueue()
                 .submit(() -> copier.verifyFile(SnapshotCopier.FILE_NAME, heads::add), isIntact -> {
                     replica.start(heads.getLast());
+                    hasStarted = true;
                     if (!isIntact) {
                         replica.repairSnapshot(environment.getStorage(), SnapshotHead.SNAPSHOT_NAME);
                     }
@@ -54,6 +57,11 @@ public final class SnapshotFollower {
     /** Returns whether this process has, at some point, held the primary's log and snapshot. */
     public boolean hasCaughtUp() {
         return hasCaughtUp;
+    }
+
+    /** Returns the head of the snapshot, or null while the primary is sending what this mirror lacks. */
+    public @Nullable SnapshotHead findCurrentHead() {
+        return hasCaughtUp || (hasStarted && mirror.isPrimarySilent()) ? replica.getHead() : null;
     }
 
     private void pollPrimary() {

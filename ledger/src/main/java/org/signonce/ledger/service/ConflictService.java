@@ -7,6 +7,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.signonce.ledger.history.DataNotLoaded;
@@ -18,15 +20,17 @@ import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Responder;
 
 /**
- * Serves {@code find_conflicts}, on which evidence depends. It answers from the committed part of the log and waits for
- * nothing else, so neither a mirror that is down nor another query delays it.
+ * Serves {@code find_overlaps} and {@code find_conflicts} on a primary, for the time in which its mirror does not. It waits for no
+ * commit, so neither a mirror that is down nor another query delays it.
  */
 public final class ConflictService {
     private static final int MAX_LOG_READS = 32;
@@ -46,37 +50,49 @@ public final class ConflictService {
     }
 
     public void register() {
-        environment.getNetwork().register(LedgerMethods.FIND_CONFLICTS, (caller, spends, responder) -> {
-            if (partition.admitUncommitted(responder)
-                    && !scheduler.tryAdd(
-                            caller,
-                            onFinished ->
-                                    loader.query(() -> new CallResult.Success<>(findConflicts(spends)), result -> {
-                                        switch (result) {
-                                            case CallResult.Success<Map<Long, Set<Integer>>>(var indexesByPosition) ->
-                                                sendCertificates(indexesByPosition, responder);
-                                            case CallResult.Failure<Map<Long, Set<Integer>>> failure ->
-                                                responder.fail(failure.code(), failure.message());
-                                        }
-                                        onFinished.run();
-                                    }))) {
+        serveQuery(
+                OverlapMethods.FIND_OVERLAPS,
+                ranges ->
+                        OverlapMethods.listOverlapped(DataNotLoaded.mapEach(ranges, partition.getView()::isOverlapped)),
+                (overlapped, responder) -> responder.respond(overlapped));
+        serveQuery(LedgerMethods.FIND_CONFLICTS, this::findConflicts, this::sendCertificates);
+    }
+
+    /** Passes the result of {@code lookup} to {@code sender} once the history that it reads is loaded. */
+    private <Q, T, R> void serveQuery(Method<Q, R> method, Function<Q, T> lookup, BiConsumer<T, Responder<R>> sender) {
+        environment.getNetwork().register(method, (caller, request, responder) -> {
+            QueryScheduler.Query query =
+                    onFinished -> loader.query(() -> new CallResult.Success<>(lookup.apply(request)), result -> {
+                        switch (result) {
+                            case CallResult.Success<T>(T found) -> sender.accept(found, responder);
+                            case CallResult.Failure<T> failure -> responder.fail(failure.code(), failure.message());
+                        }
+                        onFinished.run();
+                    });
+            if (partition.admitUncommitted(responder) && !scheduler.tryAdd(caller, query)) {
                 responder.fail(ErrorCode.OVERLOADED, "too many queries are outstanding");
             }
         });
     }
 
     private Map<Long, Set<Integer>> findConflicts(List<Spend> spends) {
+        Map<Long, Set<Integer>> indexesByPosition = locateConflicts(spends, partition.getView()::findConflicts);
+        indexesByPosition
+                .keySet()
+                .removeIf(position -> position >= partition.getLog().getCommittedPosition());
+        return indexesByPosition;
+    }
+
+    /** Returns the certificates that {@code finder} returns for {@code spends}, as their indexes in their bundles by log position. */
+    static Map<Long, Set<Integer>> locateConflicts(
+            List<Spend> spends, Function<Spend, List<PartitionView.CertificateLocation>> finder) {
         Map<Long, Set<Integer>> indexesByPosition = new TreeMap<>();
-        DataNotLoaded.forEach(spends, spend -> {
-            for (PartitionView.CertificateLocation location :
-                    partition.getView().findConflicts(spend)) {
-                if (location.logPosition() < partition.getLog().getCommittedPosition()) {
-                    indexesByPosition
-                            .computeIfAbsent(location.logPosition(), _ -> new TreeSet<>())
-                            .add(location.bundleIndex());
-                }
-            }
-        });
+        DataNotLoaded.forEach(
+                spends,
+                spend -> finder.apply(spend)
+                        .forEach(location -> indexesByPosition
+                                .computeIfAbsent(location.logPosition(), _ -> new TreeSet<>())
+                                .add(location.bundleIndex())));
         return indexesByPosition;
     }
 

@@ -1,94 +1,112 @@
 package org.signonce.ledger.service;
 
-import java.io.IOException;
-import java.util.List;
-import org.signonce.ledger.history.StreamReader;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.signonce.ledger.history.StreamStore;
-import org.signonce.ledger.log.LogMirror;
-import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.log.MirroredLog;
-import org.signonce.ledger.replica.SnapshotHead;
+import org.signonce.ledger.replica.SnapshotFollower;
 import org.signonce.ledger.state.Command;
-import org.signonce.ledger.state.ConflictScan;
-import org.signonce.ledger.store.HistoryFile;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.LedgerMethods;
-import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
-import org.signonce.runtime.disk.SnapshotFile;
+import org.signonce.runtime.metrics.Metrics;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.storage.IoQueue;
-import org.signonce.runtime.storage.RecordLog;
 
 /**
- * Serves {@code find_conflicts} on a mirror, so that evidence does not wait for a primary that is down. Each query reads the snapshot
- * and the log after it, so the mirror runs one at a time, and none while the primary needs its disk.
+ * Serves {@code find_overlaps} and {@code find_conflicts} on a mirror. Its log holds every committed certificate, so the watchtowers
+ * ask it first: that spares the primary's event loop, and evidence does not wait for a primary that is down.
  */
 public final class MirrorConflictService {
-    private static final int READ_BYTES = 1 << 20;
+    private static final int MAX_QUERIES = 256;
+
+    /** Until it has caught up, a mirror may have an old disk. This delay lets a running primary answer the watchtower first. */
+    private static final Duration UNCONFIRMED_LOG_DELAY = Duration.ofMillis(1_500);
 
     private final Environment environment;
     private final StreamStore store;
-    private final LogMirror mirror;
-    private final Command.Genesis genesis;
-    private final IoQueue queue;
-    private boolean isScanning;
+    private final SnapshotFollower follower;
+    private final MirrorIndexer indexer;
+    private final IoQueue certificateReads;
+    private int queryCount;
 
     public MirrorConflictService(
-            Environment environment, NetworkDirectory directory, StreamStore store, LogMirror mirror) {
+            Environment environment, NetworkDirectory directory, StreamStore store, SnapshotFollower follower) {
         this.environment = environment;
         this.store = store;
-        this.mirror = mirror;
-        genesis = Command.Genesis.of(directory, store.getSetup().partition());
-        queue = environment.getStorage().createIoQueue();
+        this.follower = follower;
+        indexer = new MirrorIndexer(
+                environment,
+                store,
+                Command.Genesis.of(directory, store.getSetup().partition()),
+                follower::findCurrentHead,
+                Runtime.getRuntime().maxMemory());
+        certificateReads = environment.getStorage().createIoQueue();
     }
 
-    public void register() {
-        environment.getNetwork().register(LedgerMethods.FIND_CONFLICTS, (_, spends, responder) -> {
-            if (!mirror.isPrimarySilent()) {
-                responder.fail(ErrorCode.UNAVAILABLE, "a mirror answers only while its primary is down");
-            } else if (isScanning) {
-                responder.fail(ErrorCode.OVERLOADED, "another query is running");
-            } else {
-                isScanning = true;
-                store.submit(queue, reader -> findConflicts(reader, spends), result -> {
-                    isScanning = false;
-                    result.sendTo(responder);
-                });
+    public void start() {
+        serveQuery(
+                OverlapMethods.FIND_OVERLAPS,
+                (ranges, callback) -> indexer.submitLookup(
+                        (indexed, reader) -> OverlapMethods.listOverlapped(indexed.checkOverlaps(reader, ranges)),
+                        callback));
+        serveQuery(
+                LedgerMethods.FIND_CONFLICTS,
+                (spends, callback) -> indexer.submitLookup(
+                        (indexed, reader) -> indexed.findConflicts(reader, spends),
+                        CallResult.forwardFailure(callback, found -> readCertificates(found, callback))));
+        Metrics metrics = environment.getMetrics();
+        metrics.registerGauge(
+                "signonce_ledger_mirror_index_bytes", "Heap of the index of settled ranges", indexer::getSizeBytes);
+        metrics.registerGauge(
+                "signonce_ledger_mirror_index_current",
+                "1 while the mirror answers the watchtowers",
+                () -> isIndexCurrent() ? 1 : 0);
+        indexer.start();
+    }
+
+    public boolean isIndexCurrent() {
+        return indexer.isCurrent();
+    }
+
+    private <Q, R> void serveQuery(Method<Q, R> method, BiConsumer<Q, Consumer<CallResult<R>>> query) {
+        environment.getNetwork().register(method, (_, request, responder) -> {
+            if (queryCount >= MAX_QUERIES) {
+                responder.fail(ErrorCode.OVERLOADED, "too many queries are outstanding");
+                return;
             }
+            queryCount++;
+            environment.schedule(
+                    follower.hasCaughtUp() ? Duration.ZERO : UNCONFIRMED_LOG_DELAY,
+                    () -> query.accept(request, result -> {
+                        queryCount--;
+                        result.sendTo(responder);
+                    }));
         });
     }
 
-    private CertificateBundle findConflicts(StreamReader reader, List<Spend> spends) throws IOException {
-        NetworkId networkId = store.getSetup().networkId();
-        var scan = new ConflictScan(spends);
-        var loader = new SnapshotLoader(networkId, genesis, scan);
-        SnapshotFile.readChunks(store.getLocalDisk(), SnapshotHead.SNAPSHOT_NAME + SnapshotFile.SUFFIX, loader);
-        var history = new HistoryFile(store, null, loader.getHead().extent(), null);
-        history.runBlocking(reader, () -> {
-            scan.scanHistory(networkId, history);
-            return scan;
-        });
-        long endPosition = store.getLog().getDurablePosition();
-        for (long position = loader.getHead().getPosition(); position < endPosition; ) {
-            for (RecordLog.Entry entry : reader.readRecords(position, Math.min(endPosition, position + READ_BYTES))) {
-                if (Command.CODEC.decode(networkId, LogTail.extractCommand(entry.payload()))
-                        instanceof Command.SettleCertificates command) {
-                    scan.scanCommand(command, entry.position());
-                }
-                position = entry.getNextPosition();
-            }
-        }
-        return ConflictService.readCertificates(
-                networkId,
-                scan.getIndexesByPosition(),
-                position -> MirroredLog.readCommand(reader, position),
-                certificate -> new Certificate(
-                        certificate.signedSpend(),
-                        certificate.votes().stream().filter(Vote::verify).toList()));
+    private void readCertificates(
+            Map<Long, Set<Integer>> indexesByPosition, Consumer<CallResult<CertificateBundle>> callback) {
+        store.submit(
+                certificateReads,
+                reader -> ConflictService.readCertificates(
+                        store.getSetup().networkId(),
+                        indexesByPosition,
+                        position -> MirroredLog.readCommand(reader, position),
+                        certificate -> new Certificate(
+                                certificate.signedSpend(),
+                                certificate.votes().stream()
+                                        .filter(Vote::verify)
+                                        .toList())),
+                callback);
     }
 }

@@ -12,7 +12,6 @@ import org.signonce.ledger.history.HistoryExtent;
 import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.replica.SnapshotHead;
 import org.signonce.ledger.state.Command;
-import org.signonce.ledger.state.ConflictScan;
 import org.signonce.ledger.store.LongTable;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.codec.ByteReader;
@@ -26,11 +25,17 @@ final class SnapshotLoader implements Consumer<byte[]> {
     /** The newest rules version that each readable format has state for. */
     private static final Map<Integer, Integer> RULES_VERSIONS = Map.of(4, 1, 5, 2, SnapshotHead.VERSION, 3);
 
+    /** Receives the chunks of the tables in their order. */
+    @FunctionalInterface
+    interface ChunkVisitor {
+        void visitChunk(int tableIndex, int chunkIndex, long[] chunk);
+    }
+
     private record ChunkLocation(int tableIndex, int chunkIndex) {}
 
     private final NetworkId networkId;
     private final Command.Genesis genesis;
-    private final @Nullable ConflictScan scan;
+    private final @Nullable ChunkVisitor visitor;
     private final List<List<long[]>> tables = new ArrayList<>();
     private final ArrayDeque<ChunkLocation> remainingChunks = new ArrayDeque<>();
     private final ByteWriter rest = new ByteWriter();
@@ -38,11 +43,11 @@ final class SnapshotLoader implements Consumer<byte[]> {
     private int version;
     private long sizeBytes;
 
-    /** @param scan if present, it receives the tables' chunks, and only the head is retained */
-    SnapshotLoader(NetworkId networkId, Command.Genesis genesis, @Nullable ConflictScan scan) {
+    /** @param visitor if present, it receives the tables' chunks, and only the head is retained */
+    SnapshotLoader(NetworkId networkId, Command.Genesis genesis, @Nullable ChunkVisitor visitor) {
         this.networkId = networkId;
         this.genesis = genesis;
-        this.scan = scan;
+        this.visitor = visitor;
     }
 
     long getSizeBytes() {
@@ -73,7 +78,7 @@ final class SnapshotLoader implements Consumer<byte[]> {
             readHead(bytes);
         } else if (!remainingChunks.isEmpty()) {
             readTableChunks(ByteBuffer.wrap(bytes));
-        } else if (scan == null) {
+        } else if (visitor == null) {
             rest.writeRaw(bytes);
         }
         sizeBytes += bytes.length;
@@ -85,10 +90,10 @@ final class SnapshotLoader implements Consumer<byte[]> {
             group.asLongBuffer().get(chunk);
             group.position(group.position() + chunk.length * Long.BYTES);
             ChunkLocation location = remainingChunks.remove();
-            if (scan == null) {
+            if (visitor == null) {
                 tables.get(location.tableIndex()).add(chunk);
             } else {
-                scan.scanChunk(location.tableIndex(), location.chunkIndex(), chunk);
+                visitor.visitChunk(location.tableIndex(), location.chunkIndex(), chunk);
             }
         }
     }

@@ -33,11 +33,20 @@ final class Bonds {
         private long windowStartMillis;
     }
 
+    /** A claim that is paid in full, or whose last window has ended, in batch {@code height}. */
+    private record EndedClaim(long unpaidAmount, long height) {}
+
+    /** A partition learns of the payments of one batch before it opens the batch after the next. */
+    private static final int NOTICE_DELAY_BATCHES = 2;
+
     private final OpenBatch batch;
     private final Map<PublicKey, Bond> bondsByOperator = new LinkedHashMap<>();
 
     /** Each claim with its unpaid amount and the operators whose windows are still open. */
     private final Map<Hash, Credit.RankedClaim> claimsBySpendId = new LinkedHashMap<>();
+
+    /** The ended claims of whose last payment an extension may not know. */
+    private final Map<Hash, EndedClaim> endedClaimsBySpendId = new LinkedHashMap<>();
 
     Bonds(OpenBatch batch) {
         this.batch = batch;
@@ -111,8 +120,29 @@ final class Bonds {
     }
 
     void addClaim(Credit.RankedClaim ranked, long nowMillis) {
-        Credit.Claim claim = ranked.claim();
-        claimsBySpendId.put(claim.spendId(), ranked);
+        claimsBySpendId.put(ranked.claim().spendId(), ranked);
+        addToWindows(ranked.claim(), nowMillis);
+    }
+
+    /** Adds the operators of {@code extension}, none of which has been liable, to what is unpaid of its claim. */
+    void extendClaim(Credit.RankedClaim extension, long nowMillis) {
+        Credit.Claim added = extension.claim();
+        Credit.RankedClaim open = claimsBySpendId.get(added.spendId());
+        if (open != null) {
+            List<PublicKey> operators = Stream.concat(open.claim().operators().stream(), added.operators().stream())
+                    .toList();
+            claimsBySpendId.put(added.spendId(), open.withRest(open.claim().amount(), operators));
+            addToWindows(added, nowMillis);
+            return;
+        }
+        EndedClaim ended = endedClaimsBySpendId.get(added.spendId());
+        long unpaidAmount = ended == null ? added.amount() : ended.unpaidAmount();
+        if (unpaidAmount > 0) {
+            addClaim(extension.withRest(unpaidAmount, added.operators()), nowMillis);
+        }
+    }
+
+    private void addToWindows(Credit.Claim claim, long nowMillis) {
         for (PublicKey operator : claim.operators()) {
             Bond bond = getOrCreateBond(operator);
             if (bond.claimIds.isEmpty()) {
@@ -134,6 +164,7 @@ final class Bonds {
 
     /** Pays the claims against each bond whose window ends in the open batch. */
     void payDueClaims(long claimWindowMillis) {
+        endedClaimsBySpendId.values().removeIf(ended -> ended.height() + NOTICE_DELAY_BATCHES <= batch.getHeight());
         bondsByOperator.forEach((operator, bond) -> {
             if (!bond.claimIds.isEmpty() && batch.getTimeMillis() - bond.windowStartMillis >= claimWindowMillis) {
                 payClaims(operator, bond);
@@ -175,6 +206,19 @@ final class Bonds {
         });
     }
 
+    void saveEndedClaims(ByteWriter writer) {
+        writer.writeVarint(endedClaimsBySpendId.size());
+        endedClaimsBySpendId.forEach((spendId, ended) ->
+                writer.write(spendId).writeVarint(ended.unpaidAmount()).writeVarint(ended.height()));
+    }
+
+    void restoreEndedClaims(ByteReader reader) {
+        SnapshotParts.readEach(
+                reader,
+                () -> endedClaimsBySpendId.put(
+                        Hash.readFrom(reader), new EndedClaim(reader.readVarint(), reader.readVarint())));
+    }
+
     private void payClaims(PublicKey operator, Bond bond) {
         List<Credit.RankedClaim> claims = getClaims(bond);
         long initialAmount = bond.amount;
@@ -213,10 +257,9 @@ final class Bonds {
                     .toList();
             if (payment == claim.amount() || otherOperators.isEmpty()) {
                 claimsBySpendId.remove(claim.spendId());
+                endedClaimsBySpendId.put(claim.spendId(), new EndedClaim(claim.amount() - payment, batch.getHeight()));
             } else {
-                var rest = new Credit.Claim(claim.spendId(), claim.payee(), claim.amount() - payment, otherOperators);
-                claimsBySpendId.put(
-                        claim.spendId(), new Credit.RankedClaim(rest, ranked.isPriority(), ranked.releaseHeight()));
+                claimsBySpendId.put(claim.spendId(), ranked.withRest(claim.amount() - payment, otherOperators));
             }
         }
         return budget - available.longValueExact();

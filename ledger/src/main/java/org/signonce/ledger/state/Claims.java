@@ -26,12 +26,16 @@ final class Claims {
 
     private final SpendRecords spends;
     private final OpenBatch batch;
+    private final Rules rules;
+    private final ClaimedInputs claimedInputs;
     private final Map<PublicKey, ClaimTotals> totalsByPayee = new LinkedHashMap<>();
     private ClaimTotals totals = ClaimTotals.ZERO;
 
-    Claims(SpendRecords spends, OpenBatch batch) {
+    Claims(SpendRecords spends, OpenBatch batch, Rules rules, ClaimedInputs claimedInputs) {
         this.spends = spends;
         this.batch = batch;
+        this.rules = rules;
+        this.claimedInputs = claimedInputs;
     }
 
     ClaimTotals getTotals() {
@@ -77,8 +81,31 @@ final class Claims {
                     arrival, inputLocks, Objects.requireNonNull(annotation.claim), spend.owner(), entries);
             creditIfPositive(spend.owner(), AccountMovement.Kind.RETURNED_SPEND, annotation.lockPaidAmount, spend);
         }
+        if (batch.isVersion5()) {
+            recordVoters(arrival, annotation);
+        }
         spends.putAnnotation(spend, annotation);
         return entries;
+    }
+
+    /** Records a further certificate of a claim, whose new voters include the {@code equivocators}. */
+    void extendClaim(Arrival arrival, SpendAnnotation annotation, List<PublicKey> equivocators) {
+        Spend spend = arrival.getSpend();
+        recordVoters(arrival, annotation);
+        spends.putAnnotation(spend, annotation);
+        if (!equivocators.isEmpty()) {
+            long claimHeight = Objects.requireNonNull(annotation.claim).height();
+            batch.sendToBonds(new Credit.ClaimExtension(new Credit.RankedClaim(
+                    new Credit.Claim(
+                            spend.id(), spend.payee().key(), annotation.getOutstandingAmount(spend), equivocators),
+                    annotation.isPriorityClaim,
+                    spend.isMerchantPayment() ? rules.getWindowEndHeight(claimHeight) : 0)));
+        }
+    }
+
+    private void recordVoters(Arrival arrival, SpendAnnotation annotation) {
+        annotation.comparedVoters = annotation.comparedVoters.union(arrival.getVoters());
+        claimedInputs.addCertificate(arrival, Objects.requireNonNull(annotation.claim));
     }
 
     /** Handles a repeated certificate, so that a cheater cannot lower a victim's rank by submitting it first. */

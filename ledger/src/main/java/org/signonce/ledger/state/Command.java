@@ -163,6 +163,10 @@ public sealed interface Command extends Encodable {
             return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, isFromAcquirer);
         }
 
+        public static boolean hasTag(byte[] encodedCommand) {
+            return encodedCommand[0] == TAG || encodedCommand[0] == ACQUIRER_TAG || encodedCommand[0] == COMPRESSED_TAG;
+        }
+
         public SettleCertificates markFromAcquirer() {
             return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, true);
         }

@@ -33,6 +33,7 @@ sealed interface Credit extends Encodable {
                     FundedRefund _,
                     RankedClaim _,
                     ClaimPromotion _,
+                    ClaimExtension _,
                     ClaimPaymentNotice _,
                     DebtNotice _,
                     Policy _,
@@ -58,8 +59,8 @@ sealed interface Credit extends Encodable {
             case BondPosting.TAG ->
                 new BondPosting(PublicKey.readFrom(reader), PublicKey.readFrom(reader), reader.readVarint());
             case FundedRefund.TAG -> new FundedRefund(RefundRequest.readFields(reader), reader.readVarint());
-            case RankedClaim.TAG ->
-                new RankedClaim(Claim.readFields(reader), reader.readBoolean(), reader.readVarint());
+            case RankedClaim.TAG -> RankedClaim.readFields(reader);
+            case ClaimExtension.TAG -> new ClaimExtension(RankedClaim.readFields(reader));
             case ClaimPromotion.TAG -> new ClaimPromotion(Hash.readFrom(reader));
             case ClaimPaymentNotice.TAG ->
                 new ClaimPaymentNotice(Hash.readFrom(reader), PublicKey.readFrom(reader), reader.readVarint());
@@ -238,10 +239,37 @@ sealed interface Credit extends Encodable {
     record RankedClaim(Claim claim, boolean isPriority, long releaseHeight) implements Credit {
         private static final int TAG = 43;
 
+        private static RankedClaim readFields(ByteReader reader) {
+            return new RankedClaim(Claim.readFields(reader), reader.readBoolean(), reader.readVarint());
+        }
+
+        private void writeFields(ByteWriter writer) {
+            claim.writeFields(writer);
+            writer.writeBoolean(isPriority).writeVarint(releaseHeight);
+        }
+
+        RankedClaim withRest(long unpaidAmount, List<PublicKey> operators) {
+            return new RankedClaim(
+                    new Claim(claim.spendId(), claim.payee(), unpaidAmount, operators), isPriority, releaseHeight);
+        }
+
         @Override
         public void writeTo(ByteWriter writer) {
-            claim.writeFields(writer.writeByte(TAG));
-            writer.writeBoolean(isPriority).writeVarint(releaseHeight);
+            writeFields(writer.writeByte(TAG));
+        }
+    }
+
+    /**
+     * Makes further operators liable for a claim.
+     *
+     * @param ranked names only those operators. Its amount may not yet reflect what bonds paid in this batch and the previous one.
+     */
+    record ClaimExtension(RankedClaim ranked) implements Credit {
+        private static final int TAG = 52;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            ranked.writeFields(writer.writeByte(TAG));
         }
     }
 

@@ -50,6 +50,8 @@ final class LockTable {
     private static final int HAS_SPEND_ANNOTATIONS = 4;
     private static final long FRAGMENTED = -1;
 
+    static final long UNKNOWN_END = FRAGMENTED;
+
     private final LongTable definitions = new LongTable(DEFINITION_COLUMNS);
     private final LongTable states = new LongTable(STATE_COLUMNS);
     private final RowIndex rowsById;
@@ -197,11 +199,19 @@ final class LockTable {
         return definitions.getHash(row, ID);
     }
 
+    static boolean isLive(LongTable states, int row) {
+        return (states.get(row, HEIGHT_AND_FLAGS) & LIVE) != 0;
+    }
+
+    /** Returns the end of the consumed coins if they are a prefix of the lock, and otherwise {@link #UNKNOWN_END}. */
+    static long readConsumedEnd(LongTable states, int row) {
+        return states.get(row, SPENT_PREFIX);
+    }
+
     /** That of a free row has no ranges. */
     static SpendHistory.Cursor readCursor(LongTable states, int row) {
-        long lastLeaf = states.get(row, LEAF_POINTER_AND_COUNT);
         return new SpendHistory.Cursor(
-                new SpendHistory.Subtree(states.get(row, LEAF_START), lastLeaf >>> 8, (int) (lastLeaf & 0xff)),
+                SpendHistory.Subtree.unpack(states.get(row, LEAF_START), states.get(row, LEAF_POINTER_AND_COUNT)),
                 states.get(row, ROOT_POINTER));
     }
 
@@ -219,7 +229,7 @@ final class LockTable {
             states.set(row, SPENT_PREFIX, FRAGMENTED);
         }
         SpendHistory.Subtree lastLeaf = cursor.lastLeaf();
-        states.set(row, LEAF_POINTER_AND_COUNT, lastLeaf.pointer() << 8 | lastLeaf.rangeCount());
+        states.set(row, LEAF_POINTER_AND_COUNT, lastLeaf.packPointerAndCount());
         states.set(row, LEAF_START, lastLeaf.start());
         states.set(row, ROOT_POINTER, cursor.rootPointer());
         unspentTotal -= input.amount();

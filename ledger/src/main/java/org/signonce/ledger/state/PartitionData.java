@@ -68,7 +68,7 @@ record PartitionData(
                 new EvidenceFeed(networkId, history, historyIndex, registry, batch),
                 rules,
                 reserves,
-                new Claims(spends, batch),
+                new Claims(spends, batch, rules, new ClaimedInputs(historyIndex)),
                 acquirers,
                 new CertifiedLocks(setup, batch, locks, historyIndex),
                 new ReturnBalances(batch, setup.hashSeed(), fundedOwners::add),

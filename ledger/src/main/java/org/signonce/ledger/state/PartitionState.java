@@ -267,6 +267,7 @@ public final class PartitionState {
         if (data.rules().getFirstHeight(5) != 0) {
             writer.write(new Command.ScheduleRules(5, data.rules().getFirstHeight(5)));
             data.voidedSpends().save(writer);
+            data.bonds().saveEndedClaims(writer);
         }
     }
 
@@ -290,6 +291,7 @@ public final class PartitionState {
         if (reader.getRemaining() > 0) {
             data.rules().scheduleVersion((Command.ScheduleRules) Command.CODEC.read(reader));
             data.voidedSpends().restore(reader);
+            data.bonds().restoreEndedClaims(reader);
         }
     }
 
@@ -400,6 +402,8 @@ public final class PartitionState {
             case Credit.Claim claim -> applyCredit(claim.toRanked(), batch);
             case Credit.RankedClaim claim ->
                 data.bonds().addClaim(claim, parameters.getBatchTimeMillis(getClosedHeight()));
+            case Credit.ClaimExtension(Credit.RankedClaim claim) ->
+                data.bonds().extendClaim(claim, parameters.getBatchTimeMillis(getClosedHeight()));
             case Credit.ClaimPromotion(Hash spendId) -> data.bonds().promoteClaim(spendId);
             case Credit.ClaimCancellation(Hash spendId) -> data.bonds().cancelClaim(spendId);
             case Credit.ClaimPaymentNotice notice -> reversals.applyNotice(notice);

@@ -2,12 +2,10 @@ package org.signonce.ledger.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.signonce.protocol.Committee;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
-import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -20,6 +18,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
+import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
@@ -259,19 +258,19 @@ public final class PartitionView {
         if (data.spends().resolveInputs(spend, inputLocks) != null) {
             return List.of();
         }
-        Committee committee =
-                Objects.requireNonNull(data.registry().getCommitteesById().get(spend.committeeId()));
-        return data
-                .spends()
-                .completeConflicts(
-                        spend,
-                        MemberSet.ofAll(committee.operators().size()),
-                        inputLocks,
-                        data.spends().findConflicts(spend, inputLocks))
-                .stream()
-                .filter(record -> !record.isReleased())
-                .map(record -> new CertificateLocation(record.logPosition(), record.bundleIndex()))
-                .toList();
+        var selection = new ConflictSelection(spend);
+        for (int index = 0; index < inputLocks.size(); index++) {
+            Input input = spend.inputs().get(index);
+            data.spends()
+                    .findOverlaps(inputLocks.get(index), input, Integer.MAX_VALUE)
+                    .forEach(selection::offerRecord);
+            new ClaimedInputs(data.historyIndex()).findOverlaps(input).forEach(selection::offerRecord);
+        }
+        return selection.getLocations();
+    }
+
+    public boolean isOverlapped(OverlapMethods.VotedRange range) {
+        return data.spends().isOverlapped(range);
     }
 
     /** Until the first batch of rules version 2 is sealed, the debts are unknown, so nothing counts as received. */

@@ -12,6 +12,7 @@ import org.signonce.ledger.store.LruCache;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountMovement;
@@ -76,6 +77,7 @@ final class Settlement {
         SpendAnnotation annotation = spends.getAnnotation(spend, inputLocks.getFirst());
         Decision decision = spends.findCertificateDecision(spend, inputLocks.getFirst(), annotation);
         if (decision != null) {
+            maybeExtendClaim(arrival, run, inputLocks, annotation);
             claims.maybePromoteClaim(arrival, annotation);
             return decision;
         }
@@ -113,6 +115,27 @@ final class Settlement {
         spends.recordSettlement(arrival, inputLocks, decision);
         addSpendEntry(arrival, decision, outcomeIds);
         return decision;
+    }
+
+    /** Makes the operators liable that only this further certificate of a claim convicts. */
+    private void maybeExtendClaim(
+            Arrival arrival, CommandProgress run, List<LockEntry> inputLocks, SpendAnnotation annotation) {
+        Spend spend = arrival.getSpend();
+        MemberSet newVoters = annotation.selectNewVoters(spend, arrival.getVoters());
+        if (newVoters.isEmpty()) {
+            return;
+        }
+        List<PublicKey> members = Objects.requireNonNull(
+                        registry.getCommitteesById().get(spend.committeeId()))
+                .operators();
+        List<SpendHistory.SpentRange> conflicts =
+                spends.completeConflicts(spend, newVoters, inputLocks, spends.findConflicts(spend, inputLocks));
+        claims.extendClaim(
+                arrival,
+                annotation,
+                publishEvidence(arrival, run, conflicts).stream()
+                        .filter(operator -> members.contains(operator) && newVoters.contains(members.indexOf(operator)))
+                        .toList());
     }
 
     private void addSpendEntry(Arrival arrival, Decision decision, byte[] outcomeIds) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.SnapshotParts;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.CertificateEffect;
 import org.signonce.protocol.api.ledger.Decision;
@@ -50,6 +51,9 @@ final class SpendAnnotation implements Encodable {
     @Nullable
     PublicKey refundRecipient;
 
+    /** The members whose votes for a {@link #claim} have been compared with its conflicts, or none before rules version 5. */
+    MemberSet comparedVoters = MemberSet.EMPTY;
+
     private List<RefundInTransit> refundsInTransit = List.of();
 
     static SpendAnnotation readFrom(ByteReader reader) {
@@ -67,6 +71,9 @@ final class SpendAnnotation implements Encodable {
             annotation.refundsInTransit =
                     SnapshotParts.readAll(reader, input -> new RefundInTransit(input.readVarint(), input.readVarint()));
         }
+        if (reader.getRemaining() > 0) {
+            annotation.comparedVoters = MemberSet.readFrom(reader);
+        }
         return annotation;
     }
 
@@ -81,6 +88,13 @@ final class SpendAnnotation implements Encodable {
             case PARTLY_PAID -> lockPaidAmount + bondPaidAmount;
             case RETURNED, PARTLY_RETURNED, NONE -> 0;
         };
+    }
+
+    /** Returns those of {@code voters} that may still become liable for the claim. */
+    MemberSet selectNewVoters(Spend spend, MemberSet voters) {
+        return comparedVoters.isEmpty() || getOutstandingAmount(spend) == 0
+                ? MemberSet.EMPTY
+                : voters.subtract(comparedVoters);
     }
 
     /** Returns the part of a claim that is neither paid nor cancelled. */
@@ -110,5 +124,9 @@ final class SpendAnnotation implements Encodable {
         writer.writeOptional(claim).writeOptional(reversal).writeVarint(orderedRefundAmount);
         writer.writeVarint(owedRefundAmount).writeVarint(lockPaidAmount).writeVarint(bondPaidAmount);
         writer.writeBoolean(isPriorityClaim).writeOptional(refundRecipient).writeList(refundsInTransit);
+        // The replay of an earlier batch must write the same history as the release that signed it.
+        if (!comparedVoters.isEmpty()) {
+            writer.write(comparedVoters);
+        }
     }
 }

@@ -13,6 +13,7 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -75,6 +76,13 @@ final class SpendHistory {
             return spendId.equals(Statement.RELEASED);
         }
 
+        /** Settled ranges are disjoint, so no other overlaps {@code range} if this returns true. */
+        boolean isRecordOf(OverlapMethods.VotedRange range) {
+            return spendId.equals(range.spendId())
+                    && offset == range.input().offset()
+                    && amount == range.input().amount();
+        }
+
         long end() {
             return offset + amount;
         }
@@ -102,6 +110,14 @@ final class SpendHistory {
 
         static Subtree readFrom(ByteReader reader) {
             return new Subtree(reader.readVarint(), reader.readVarint(), reader.readByte());
+        }
+
+        static Subtree unpack(long start, long pointerAndCount) {
+            return new Subtree(start, pointerAndCount >>> Byte.SIZE, (int) (pointerAndCount & 0xff));
+        }
+
+        long packPointerAndCount() {
+            return pointer << Byte.SIZE | rangeCount;
         }
 
         @Override
@@ -161,6 +177,15 @@ final class SpendHistory {
                     maxCount,
                     found);
             return found;
+        });
+    }
+
+    /** Returns the end of the highest range, or 0. */
+    long findHighestEnd(Cursor cursor) {
+        return history.lookUp(source -> {
+            List<SpentRange> ranges = new ArrayList<>();
+            visitLeaf(source::readBlob, cursor.lastLeaf(), ranges::add);
+            return ranges.stream().mapToLong(SpentRange::end).max().orElse(0);
         });
     }
 

@@ -20,6 +20,7 @@ import org.signonce.protocol.Statement;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.crypto.Hash;
 
 /** Looks up and annotates what has happened to a spend. Its first input's lock is where both are found. */
@@ -125,6 +126,13 @@ final class SpendRecords {
             }
         }
         return completed;
+    }
+
+    /** Returns whether another spend or a release has consumed a coin of {@code range}. */
+    boolean isOverlapped(OverlapMethods.VotedRange range) {
+        LockEntry lock = locks.find(range.input().lockId());
+        return lock != null
+                && findOverlaps(lock, range.input(), 1).stream().anyMatch(record -> !record.isRecordOf(range));
     }
 
     /** Returns the maximal ranges of {@code input} that no spend has consumed, in ascending order. */

@@ -32,6 +32,7 @@ public final class HistoryIndex {
         RETURNED_TAP(24),
         EVIDENCE(4),
         REFUND(5),
+        CLAIMED_INPUT(7),
         CERTIFIED_LOCK(6);
 
         private final int id;
@@ -81,6 +82,13 @@ public final class HistoryIndex {
 
     public <T> @Nullable T find(Kind kind, Hash key, Function<ByteReader, T> valueReader) {
         return find(kind, key.word0(), key::equals, valueReader);
+    }
+
+    /** Returns the current value of {@code key} and those that it has replaced, newest first. */
+    public <T> List<T> listValues(Kind kind, Hash key, int maxCount, Function<ByteReader, T> valueReader) {
+        return findValues(kind, key.word0(), key::equals, maxCount).stream()
+                .map(valueReader)
+                .toList();
     }
 
     /** Returns the value of the first of {@code keys} that has one. */

@@ -26,6 +26,7 @@ import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.NoteQuery;
+import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
@@ -135,6 +136,7 @@ public final class AccessTable {
                     define(LedgerMethods.GET_LOCK_IDS, Kind.PRIVATE, AUDITOR),
                     restrict(LedgerMethods.GET_SPEND_STATUSES, List.of(SPEND_PARTY, ACQUIRER, AUDITOR)),
                     restrict(LedgerMethods.FIND_CONFLICTS, List.of(WATCHTOWER, AUDITOR)),
+                    restrict(OverlapMethods.FIND_OVERLAPS, List.of(WATCHTOWER, AUDITOR)),
                     define(LedgerMethods.GET_REGISTRY, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_REGISTRY_DETAILS, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_BOND, Kind.OPEN, ANYONE),

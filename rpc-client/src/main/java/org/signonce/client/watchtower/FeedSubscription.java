@@ -19,7 +19,9 @@ import org.signonce.runtime.rpc.Endpoint;
 
 /** Follows the feeds of all watchtowers, trusts none of them, and merges their entries. */
 final class FeedSubscription implements Cancellable {
-    private static final int POLL_WAIT_MILLIS = 10_000;
+    /** A poll that a power loss swallows ends only at its timeout, and the other watchtower may be the next to fail. */
+    private static final int POLL_WAIT_MILLIS = 1_000;
+
     private static final int MAX_REMEMBERED_ENTRIES = 1 << 18;
 
     private final Environment environment;

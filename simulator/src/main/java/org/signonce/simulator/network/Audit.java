@@ -34,6 +34,7 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
         sales.forEach(spends::checkSale);
         spends.checkPartialPayments(cheater);
         spends.checkClaimRanks(sales);
+        new LiabilityAudit(testbed, blockingLedger, ledger).checkClaims();
         Map<PublicKey, Long> initialFunds = new LinkedHashMap<>(Map.of(cheater.getKey(), CheaterWallet.INITIAL_FUNDS));
         shoppers.forEach(shopper -> initialFunds.put(shopper.getKey(), Shopper.INITIAL_FUNDS));
         // Wallets keep renewing their locks and finishing their transfers, so each key is polled until it matches.

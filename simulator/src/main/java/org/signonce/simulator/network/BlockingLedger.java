@@ -107,7 +107,7 @@ public final class BlockingLedger {
         return heightsByRange;
     }
 
-    private List<ByteReader> readEntries(int partition, long height, int cursor) {
+    List<ByteReader> readEntries(int partition, long height, int cursor) {
         ExportPage page = awaitResult(callback -> ledger.exportBatch(partition, height, cursor, callback));
         List<ByteReader> entries = new ArrayList<>();
         for (ByteReader reader = new ByteReader(testbed.networkId, page.entries()); reader.getRemaining() > 0; ) {

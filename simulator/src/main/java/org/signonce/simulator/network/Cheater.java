@@ -72,6 +72,33 @@ final class Cheater {
             payAfterOwnCertificate(wallet.allocateCoins(wallet.getLastingLock(), SLOT_AMOUNT), 1);
         }
         diluteClaims();
+        if (testbed.scenario.operators().colluderCount()
+                > testbed.scenario.operators().getQuorumOverlap()) {
+            certifyClaimTwice();
+        }
+    }
+
+    /** Submits two certificates of one claim, each of which lacks the vote of another colluder. */
+    private void certifyClaimTwice() {
+        Coins coins = wallet.allocateCoins(wallet.getLastingLock(), DILUTION_AMOUNT);
+        List<PublicKey> members = wallet.shuffleMembers();
+        int colluderCount = testbed.scenario.operators().colluderCount();
+        List<PublicKey> unusedMembers =
+                members.subList(testbed.scenario.operators().threshold(), members.size());
+        Payment claim = wallet.signPayment(coins, accomplice);
+        certifyOwnSpend(coins, members, first -> {
+            wallet.submitCertificate(first, Duration.ZERO);
+            for (int skippedIndex = 0; skippedIndex < 2; skippedIndex++) {
+                List<PublicKey> voters = new ArrayList<>(members.subList(0, colluderCount));
+                voters.remove(skippedIndex);
+                voters.addAll(unusedMembers);
+                wallet.collectVotes(
+                        claim,
+                        voters,
+                        second -> wallet.submitCertificate(
+                                second, Duration.ofSeconds(1).plus(testbed.drawDelay(5_000))));
+            }
+        });
     }
 
     /** Makes one random attempt. Its spends all overlap in a slot that no earlier attempt used. */

@@ -3,6 +3,7 @@ package org.signonce.simulator.network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.Simulation;
 
 /** When faults were active, for the rules whose deadlines hold only while the nodes can reach one another. */
@@ -10,7 +11,10 @@ final class FaultHistory {
     /** A call that a fault swallowed is repeated only after its timeout of up to 10 s. */
     static final Duration RECOVERY_TIME = Duration.ofSeconds(15);
 
+    private record Outage(Endpoint node, long startNanos, long endNanos) {}
+
     private final Simulation simulation;
+    private final List<Outage> outages = new ArrayList<>();
     private final List<String> entries = new ArrayList<>();
     private long recoveredNanos;
     private int activeFaultCount;
@@ -26,6 +30,20 @@ final class FaultHistory {
                         kind,
                         host.machine.getEndpoint().host()));
         recordDisruption();
+    }
+
+    /** Notes that {@code host} is down from now on for {@code duration}. */
+    void recordOutage(Host host, Duration duration) {
+        long nowNanos = simulation.getNowNanos();
+        outages.add(new Outage(host.machine.getEndpoint(), nowNanos, nowNanos + duration.toNanos()));
+    }
+
+    /** Returns whether {@link #recordOutage} has named {@code node} for a time within {@code margin} of {@code timeNanos}. */
+    boolean wasDown(Endpoint node, long timeNanos, Duration margin) {
+        return outages.stream()
+                .anyMatch(outage -> outage.node().equals(node)
+                        && outage.startNanos() - margin.toNanos() <= timeNanos
+                        && timeNanos <= outage.endNanos() + margin.toNanos());
     }
 
     void recordDisruption() {

@@ -52,6 +52,10 @@ final class FaultInjector {
             }
             return;
         }
+        if (testbed.areFaultsSequential) {
+            new SequentialFaults(testbed, this::drawHost).start();
+            return;
+        }
         for (Host host : testbed.hosts) {
             testbed.simulation.schedule(
                     testbed.drawDelay(NetworkScenario.TRAFFIC_MILLIS / 2),

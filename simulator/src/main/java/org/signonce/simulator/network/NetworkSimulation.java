@@ -102,6 +102,11 @@ public final class NetworkSimulation {
         runTraffic();
         checkRecovery();
         respendSettledCoins();
+        if (testbed.areFaultsSequential) {
+            // Such a run is about the deadlines for evidence, and a later phase stops all watchtowers.
+            testbed.simulation.runFor(EvidenceMonitor.EVIDENCE_DEADLINE);
+            return;
+        }
         checkReserves();
         checkRevocation();
         if (acceptances.hasStoredConviction()) {

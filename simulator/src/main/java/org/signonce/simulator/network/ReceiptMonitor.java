@@ -5,16 +5,19 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.signonce.protocol.BatchHeader;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
@@ -38,6 +41,7 @@ final class ReceiptMonitor {
     private final Testbed testbed;
     private final VoteMonitor votes;
     private final Map<Hash, DecidedSpend> decidedSpends = new LinkedHashMap<>();
+    private final Map<Hash, Set<Set<PublicKey>>> voterSetsBySpendId = new HashMap<>();
     private final Map<Hash, Decision> operationDecisions = new HashMap<>();
     private final Map<PublicKey, List<DecidedSpend>> paidSpendsByOwner = new HashMap<>();
     private final Map<Long, BatchHeader> headers = new HashMap<>();
@@ -75,6 +79,11 @@ final class ReceiptMonitor {
         return paidSpendsByOwner.getOrDefault(spend.owner(), List.of()).stream()
                 .filter(paid -> paid.spend().conflictsWith(spend))
                 .toList();
+    }
+
+    /** Returns the voters of each distinct certificate of {@code spend} that has a receipt. */
+    List<Set<PublicKey>> listVoterSets(Spend spend) {
+        return List.copyOf(voterSetsBySpendId.getOrDefault(spend.id(), Set.of()));
     }
 
     /** Returns the highest height of any header seen so far. */
@@ -165,15 +174,20 @@ final class ReceiptMonitor {
                 testbed.counters.increment("certificate", decision.outcome());
                 continue;
             }
+            voterSetsBySpendId
+                    .computeIfAbsent(spend.id(), _ -> new LinkedHashSet<>())
+                    .add(certificates.get(index).votes().stream()
+                            .map(Vote::operator)
+                            .collect(Collectors.toCollection(LinkedHashSet::new)));
             DecidedSpend decided = new DecidedSpend(spend, decision, testbed.simulation.getNowNanos());
             DecidedSpend earlier = decidedSpends.putIfAbsent(spend.id(), decided);
             if (earlier == null) {
                 checkFirstDecision(decided);
-                if (!testbed.canLedgerFail()) {
+                if (!testbed.canLedgerFail() || testbed.areFaultsSequential) {
                     certificates
                             .get(index)
                             .votes()
-                            .forEach(vote -> votes.evidenceDeadlines.addShownVote(vote.operator(), spend));
+                            .forEach(vote -> votes.evidenceDeadlines.addShownVote(vote.operator(), spend, null));
                 }
             } else {
                 testbed.require(

@@ -30,6 +30,8 @@ enum Rule {
     PARTIAL_PAYMENT,
     /** Bonds pay the claims of accepted payments before all others. */
     CLAIM_RANK,
+    /** An unpaid claim is against every operator that voted for it, in any of its certificates, and for a spend that took its coins. */
+    LIABLE_BONDS,
     /** A gateway does not count the votes of an operator whose conviction it or its group has stored. */
     STORED_CONVICTIONS,
     /** Coins that no two undecided spends contest return to their owner without a reclaim. */

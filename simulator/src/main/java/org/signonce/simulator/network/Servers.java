@@ -60,7 +60,7 @@ public final class Servers {
                     "watchtower",
                     watchtowerInitializer,
                     watchtowerInitializer,
-                    environment -> new WatchtowerNode(environment, WatchtowerConfig.DEFAULTS, directory));
+                    environment -> new WatchtowerNode(environment, getWatchtowerConfig(), directory));
         }
     }
 
@@ -79,6 +79,13 @@ public final class Servers {
             overrides.put("min_payments_in_flight", 2).put("max_payments_in_flight", 8);
         }
         return Json.applyOverrides("scenario", GatewayConfig.DEFAULTS, overrides, GatewayConfig.class);
+    }
+
+    private WatchtowerConfig getWatchtowerConfig() {
+        WatchtowerConfig defaults = WatchtowerConfig.DEFAULTS;
+        return testbed.hasShortVoteRetention
+                ? new WatchtowerConfig(1_000, 1_000, defaults.maxIndexBytes(), defaults.maxEvidencePerOperator())
+                : defaults;
     }
 
     /** Returns the bond that the issuer stakes for each operator in the first batch. */

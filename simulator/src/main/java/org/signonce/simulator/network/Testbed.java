@@ -57,6 +57,12 @@ public final class Testbed {
     /** If not empty, random faults hit only these nodes. Two gateways, a watchtower and the equivocators must remain. */
     Set<String> faultTargetNames = Set.of();
 
+    /** If set, each of the random faults hits one node and ends before the next, so that no target has to remain. */
+    boolean areFaultsSequential;
+
+    /** If set, the watchtowers forget a vote after a second, as they do after 15 s at the peak rate. */
+    boolean hasShortVoteRetention;
+
     /** Wraps the environment of each process on a {@link Host}, so that a test can inject a defect. */
     public BiFunction<Endpoint, Environment, Environment> environmentDecorator = (_, environment) -> environment;
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
@@ -125,10 +126,12 @@ final class VoteMonitor {
                     response.refusals().stream().map(VoteRefusal::index).toList());
             // A fault may lose a vote on its way to the gateway that it hits.
             boolean isForGateway = message.destination().organization().equals(Testbed.ACQUIRER)
-                    && !testbed.faultTargetNames.contains(message.destination().host());
+                    && (testbed.areFaultsSequential
+                            || !testbed.faultTargetNames.contains(
+                                    message.destination().host()));
             for (int index = 0; index < payments.size(); index++) {
                 if (!refusedIndexes.contains(index)) {
-                    recordVote(operator, payments.get(index).spend(), isForGateway);
+                    recordVote(operator, payments.get(index).spend(), isForGateway ? message.destination() : null);
                 }
             }
         });
@@ -163,15 +166,16 @@ final class VoteMonitor {
         }
     }
 
-    private void recordVote(PublicKey operator, Spend spend, boolean isForGateway) {
+    private void recordVote(PublicKey operator, Spend spend, @Nullable Endpoint gateway) {
         testbed.counters.increment("votes");
         votersBySpend.computeIfAbsent(spend.id(), _ -> new HashSet<>()).add(operator);
         if (!testbed.isDishonest(operator)) {
             honestVoteListeners.forEach(listener -> listener.accept(spend));
             records.addVote(operator, spend);
-        } else if (isForGateway && testbed.scenario.operators().behavior() == NetworkScenario.Behavior.EQUIVOCATING) {
+        } else if (gateway != null
+                && testbed.scenario.operators().behavior() == NetworkScenario.Behavior.EQUIVOCATING) {
             // An erratic operator's answer may be corrupt, or arrive after the call's timeout.
-            evidenceDeadlines.addShownVote(operator, spend);
+            evidenceDeadlines.addShownVote(operator, spend, gateway);
         }
         for (Input input : spend.inputs()) {
             List<SignedRange> ranges =

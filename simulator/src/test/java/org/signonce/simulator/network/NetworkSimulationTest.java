@@ -88,14 +88,16 @@ class NetworkSimulationTest {
 
     @Test
     void shouldFindAnEquivocationWithoutEvidenceAfterTheFirstConviction() {
-        assertThatThrownBy(() -> NetworkSimulation.runScenario(
-                        1,
-                        _ -> COLLUDING,
-                        testbed -> testbed.simulation
-                                .getNetwork()
-                                .dropMessages(
-                                        message -> message.destination().host().equals("subscriber")
-                                                && testbed.counters.toMap().getOrDefault("evidence", 0L) >= 3)))
+        assertThatThrownBy(() -> LongStream.rangeClosed(1, 10)
+                        .forEach(seed -> NetworkSimulation.runScenario(
+                                seed,
+                                _ -> COLLUDING,
+                                testbed -> testbed.simulation
+                                        .getNetwork()
+                                        .dropMessages(message -> message.destination()
+                                                        .host()
+                                                        .equals("subscriber")
+                                                && testbed.counters.toMap().getOrDefault("evidence", 0L) >= 3))))
                 .hasMessageContaining("P2: no evidence 5 s after");
     }
 

@@ -3,13 +3,19 @@ package org.signonce.simulator.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.gateway.replication.HomeMethods;
@@ -59,6 +65,8 @@ class RuleMutationTest {
     private static final NetworkScenario HONEST = new NetworkScenario(
             new NetworkScenario.Operators(3, 3, 1, 0, NetworkScenario.Behavior.HONEST), SETTINGS, List.of(), 300);
     private static final NetworkScenario EQUIVOCATING = HONEST.withQuorum(2, 3).withColluders(1);
+    private static final NetworkScenario TWO_EQUIVOCATING =
+            HONEST.withQuorum(3, 5).withColluders(2);
 
     private record Mutant(NetworkScenario scenario, Consumer<Testbed> defect) {}
 
@@ -81,6 +89,16 @@ class RuleMutationTest {
         assertThat(failures).anyMatch(failure -> failure.contains(rule + ":"));
     }
 
+    /** Random scenarios have at most 2k - n colluders, with which all certificates of a claim have the same equivocators. */
+    @Test
+    void shouldAddTheEquivocatorsOfFurtherCertificatesWithoutTheDefect() {
+        assertThat(LongStream.range(0, 4)
+                        .map(seed -> NetworkSimulation.runScenario(seed, _ -> TWO_EQUIVOCATING, _ -> {})
+                                .getOrDefault("claim_extensions", 0L))
+                        .sum())
+                .isPositive();
+    }
+
     private static Mutant createMutant(Rule rule) {
         return switch (rule) {
             case PAID_IN_FULL -> new Mutant(HONEST, testbed -> withholdLockPayments(testbed, Outcome.SETTLED));
@@ -100,6 +118,7 @@ class RuleMutationTest {
             case UNIQUE_PAYMENT_ID -> new Mutant(HONEST, RuleMutationTest::decideForEverySpend);
             case PARTIAL_PAYMENT -> new Mutant(EQUIVOCATING, testbed -> withholdLockPayments(testbed, Outcome.CLAIMED));
             case CLAIM_RANK -> new Mutant(EQUIVOCATING, RuleMutationTest::hideAcquirerIdentity);
+            case LIABLE_BONDS -> new Mutant(TWO_EQUIVOCATING, RuleMutationTest::ignoreFurtherCertificates);
             case STORED_CONVICTIONS -> new Mutant(EQUIVOCATING, RuleMutationTest::hideConvictions);
             case NO_STRANDED_COINS -> new Mutant(HONEST.withFaults(FaultKind.KILL), RuleMutationTest::dropWalletSpends);
         };
@@ -259,6 +278,41 @@ class RuleMutationTest {
                 LedgerMethods.SUBMIT_CERTIFICATES,
                 handler -> (caller, bundle, responder) ->
                         handler.handle(new Caller(null, null, caller.connectionId()), bundle, responder));
+    }
+
+    /** The ledger answers the cheater's further certificate of a claim with the first decision, and does not read it. */
+    private static void ignoreFurtherCertificates(Testbed testbed) {
+        Map<Hash, Decision> claimsBySpendId = new HashMap<>();
+        Function<byte[], Hash> readSpendId = bundle -> CertificateBundle.CODEC
+                .decode(testbed.networkId, bundle)
+                .certificates()
+                .getFirst()
+                .id();
+        testbed.simulation
+                .getNetwork()
+                .addObserver(message -> message.findResponse(LedgerMethods.SUBMIT_CERTIFICATES)
+                        .filter(receipt -> receipt.decisions().size() == 1
+                                && receipt.decisions().getFirst().outcome() == Outcome.CLAIMED)
+                        .ifPresent(receipt -> claimsBySpendId.put(
+                                readSpendId.apply(message.decodeRequest(LedgerMethods.SUBMIT_CERTIFICATES)),
+                                receipt.decisions().getFirst())));
+        wrapHandler(testbed, LedgerMethods.SUBMIT_CERTIFICATES, handler -> (caller, bundle, responder) -> {
+            Decision decision;
+            try {
+                decision = caller.isAnonymous() ? claimsBySpendId.get(readSpendId.apply(bundle)) : null;
+            } catch (DecodeException | NoSuchElementException _) {
+                decision = null;
+            }
+            if (decision == null) {
+                handler.handle(caller, bundle, responder);
+            } else {
+                responder.respond(Receipt.sign(
+                        testbed.networkId,
+                        Receipt.hashSubmission(testbed.networkId, bundle),
+                        List.of(decision),
+                        testbed.ledgerKey));
+            }
+        });
     }
 
     private static void hideConvictions(Testbed testbed) {

@@ -1,4 +1,4 @@
-package org.signonce.watchtower;
+package org.signonce.runtime;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -8,11 +8,11 @@ import java.util.function.IntConsumer;
 
 /**
  * One insert-only interval tree per key, in primitive arrays. The trees are treaps with secret priorities, so an owner
- * cannot slow down queries by the order in which it spends.
+ * cannot slow down queries by the order in which it spends. A module that uses this class declares fastutil itself.
  */
-final class IntervalForest {
+public final class IntervalForest {
     /** The longs of a node that the caller may use. */
-    static final int PAYLOAD_LONGS = 3;
+    public static final int PAYLOAD_LONGS = 3;
 
     private static final int START = PAYLOAD_LONGS;
     private static final int END = START + 1;
@@ -21,7 +21,7 @@ final class IntervalForest {
     private static final int NODE_LONGS = START + 4;
 
     /** A node and its share of the root table. */
-    static final int NODE_BYTES = NODE_LONGS * Long.BYTES + 32;
+    public static final int NODE_BYTES = NODE_LONGS * Long.BYTES + 32;
 
     private static final int CHUNK_NODES = 1024;
     private static final int NONE = 0;
@@ -31,13 +31,13 @@ final class IntervalForest {
     private final List<long[]> chunks = new ArrayList<>();
     private int nodeCount;
 
-    IntervalForest(long salt, int expectedKeyCount) {
+    public IntervalForest(long salt, int expectedKeyCount) {
         this.salt = salt;
         this.rootByKey = new Long2IntOpenHashMap(expectedKeyCount);
     }
 
     /** Adds {@code [start, end)} and returns its node. */
-    int insert(long key, long start, long end) {
+    public int insert(long key, long start, long end) {
         int node = ++nodeCount;
         if (node / CHUNK_NODES == chunks.size()) {
             chunks.add(new long[CHUNK_NODES * NODE_LONGS]);
@@ -53,23 +53,23 @@ final class IntervalForest {
     }
 
     /** Visits the nodes of {@code key} that overlap {@code [start, end)}. */
-    void forEachOverlap(long key, long start, long end, IntConsumer visitor) {
+    public void forEachOverlap(long key, long start, long end, IntConsumer visitor) {
         visitOverlaps(rootByKey.get(key), start, end, visitor);
     }
 
-    int getKeyCount() {
+    public int getKeyCount() {
         return rootByKey.size();
     }
 
-    int getNodeCount() {
+    public int getNodeCount() {
         return nodeCount;
     }
 
-    long get(int node, int field) {
+    public long get(int node, int field) {
         return chunks.get(node / CHUNK_NODES)[node % CHUNK_NODES * NODE_LONGS + field];
     }
 
-    void set(int node, int field, long value) {
+    public void set(int node, int field, long value) {
         chunks.get(node / CHUNK_NODES)[node % CHUNK_NODES * NODE_LONGS + field] = value;
     }
 

@@ -1,4 +1,4 @@
-package org.signonce.watchtower;
+package org.signonce.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
