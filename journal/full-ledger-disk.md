@@ -23,6 +23,9 @@ may exceed the limit up to twice. The tests are in `FullDiskTest`.
 
 Requiring the approval for every registration was rejected: programs that follow the manual of 0.3.0 register without one. A balance as the condition was rejected too, because one coin can pass through any number of keys.
 
+Two more designs were considered for 0.5.0 and not built. Evicting a registration that has had no payment is unsafe, because gateways accept for it without the ledger. Registrations on disk would lift the limit on
+memory, but strangers would still use up the budget for the disk, with the same effect on a new merchant.
+
 **Cost.** Method 305. While strangers exhaust the budget, a debit of an account that never held money gets `UNAVAILABLE` instead of its final refusal, and a new merchant needs one command of its acquirer.
 
 **What only a fee could stop.** A key with one coin can transfer it for ever, and its operations equal those of a busy honest account.

@@ -18,7 +18,7 @@ The cause of a reversed spend's refusal is now replicated as `RELEASED`, which e
 | Keep the spend, with or without a reversal mark | Its completion gets a vote that an earlier statement denies |
 | Cut the record in two, so that its bounds match no input | It needs no new format, but a record of one coin cannot be cut |
 
-**Still open.** If an interrupted write leaves spend A on one node and the successor records spend B, their common coins become an interval (`DivergentReleaseTest.unionOfTwoSpendsKeepsADenial`). It takes an owner that signs coins twice, as with two devices.
+**Still open.** If an interrupted write leaves spend A on one node and the successor records spend B, their common coins become an interval (`DivergentReleaseTest.unionOfTwoSpendsDeniesNeither`). It takes an owner that signs coins twice, as with two devices.
 With today's records the operator cannot always tell which to name: two restarted members that hold A and B look the same whether the first disk was rolled back and B had a vote, or the second and A.
 An epoch in every record would decide it, at the cost of new log, replication and page formats; it was not built. Letting the primary's write replace a backup's record was rejected, because a late write of a deposed primary would then erase a vote.
 

@@ -16,4 +16,4 @@ A new primary waits up to 1.5 s for a silent ledger.
 down, and the vote must not wait. In the other the ledger has settled the coins, and the link has just returned. The shard has received the same messages in both, so it must answer both alike. Waiting for the ledger instead would delay every tap of an outage by a timeout.
 
 **Tests.** `SpendFollowerTest`: the tests of a long catch-up, `refusesSettledCoinsFromTheFirstPageAfterAPartition` and `successorOfAPrimaryThatWasCutOffFromTheLedgerRefusesSettledCoins`.
-`votesWithoutDelayWhileTheLedgerIsSilent` and `refusesSettledCoinsBeforeItsFirstPollAfterAPartition`, an expected failure, are the two executions.
+`votesWithoutDelayWhileTheLedgerIsSilent` and `votesForSettledCoinsOnlyUntilTheLedgerAnswers` are the two executions.

@@ -1,7 +1,6 @@
 package org.signonce.guarantor.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,17 +23,15 @@ class DivergentReleaseTest {
         assertThat(entries).isNotEmpty();
     }
 
+    /** Either spend may have had the vote, so no statement may deny one. */
     @Test
-    void unionOfTwoSpendsKeepsADenial() {
+    void unionOfTwoSpendsDeniesNeither() {
         RecordTable table = new RecordTable(new NetworkId(Hash.ZERO), 1);
         var range = new SpendRecord.Range(LockKey.of(0, new Hash(1, 2, 3, 4)), 1_000_000, 0, 100);
 
         table.addSpend(new SpendRecord(new Hash(5, 6, 7, 8), List.of(range)), 1);
         table.addSpend(new SpendRecord(new Hash(6, 7, 8, 9), List.of(range)), 2);
 
-        List<Statement.Entry> entries = ReleasedRecords.listEntries(table, range);
-        expectFailure(
-                "an operator whose members hold two different spends states nothing about their common coins",
-                () -> assertThat(entries).isNotEmpty());
+        assertThat(ReleasedRecords.listEntries(table, range)).isEmpty();
     }
 }

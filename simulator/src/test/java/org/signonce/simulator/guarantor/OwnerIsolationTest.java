@@ -1,7 +1,6 @@
 package org.signonce.simulator.guarantor;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,7 +59,7 @@ class OwnerIsolationTest extends OperatorFixture {
 
     /** The cheater keeps all of those coins locked, or the ledger has been down since it got them back. */
     @Test
-    void spendsOfLargerAmountsDoNotDisplaceTheRecordsOfAnotherOwner() {
+    void spendsOfLargerAmountsDisplaceOnlyTheOldRecordsOfAnotherOwnerAndCauseNoSecondVote() {
         simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.GET_SPENT_RANGES));
         assertVoted(createPayments(payments.createLock(), 100, 1_000));
         List<Payment> taps = createPayments(lock, 18, 280);
@@ -69,9 +68,9 @@ class OwnerIsolationTest extends OperatorFixture {
 
         List<VoteOutcome> outcomes = requestVotes(taps);
 
-        expectFailure(
-                "a cheater can displace other owners' unsettled records",
-                () -> assertThat(outcomes).hasOnlyElementsOfType(VoteOutcome.Voted.class));
+        assertThat(outcomes.subList(0, 2)).hasOnlyElementsOfType(VoteOutcome.Refused.class);
+        assertThat(outcomes.subList(2, 18)).hasOnlyElementsOfType(VoteOutcome.Voted.class);
+        assertThat(requestVotes(createPayments(lock, 18, 280))).hasOnlyElementsOfType(VoteOutcome.Refused.class);
     }
 
     @Test

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.store.SpendRecord;
-import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
@@ -260,18 +259,18 @@ class SpendFollowerTest extends OperatorFixture {
         assertRefused(RefusalCode.UNAVAILABLE, conflictingPayment);
     }
 
+    /** A silent ledger must not stop votes. */
     @Test
-    void refusesSettledCoinsBeforeItsFirstPollAfterAPartition() {
+    void votesForSettledCoinsOnlyUntilTheLedgerAnswers() {
         Cancellable loss = dropFeedMessages();
-        operator.settlePayment(payment);
+        operator.settlePayment(payments.createPayment(lock, 2_000, 2));
         simulation.runFor(Duration.ofSeconds(10));
+
+        assertVoted(List.of(payments.createPayment(lock, 2_000, 1)));
+
         loss.cancel();
-
-        VoteOutcome outcome = requestVotes(List.of(conflictingPayment)).getFirst();
-
-        ExpectedFailure.expectFailure(
-                "a shard votes for settled coins for some seconds after a partition from the ledger",
-                () -> assertThat(outcome).isInstanceOf(VoteOutcome.Refused.class));
+        simulation.runFor(Duration.ofSeconds(5));
+        assertRefused(RefusalCode.CONFLICT, payments.createPayment(lock, 2_001, 1));
     }
 
     private Cancellable dropFeedMessages() {
