@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionResult;
+import org.signonce.gateway.replication.PaymentIdDecider;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;

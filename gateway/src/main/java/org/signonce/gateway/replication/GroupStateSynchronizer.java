@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CommitteeRegistry;
+import org.signonce.gateway.registry.GroupState;
 import org.signonce.gateway.registry.MerchantRegistry;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.crypto.NetworkId;

@@ -3,7 +3,6 @@ package org.signonce.gateway.replication;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.signonce.gateway.payment.PaymentIdDecider;
 import org.signonce.gateway.replication.HomeMethods.AgreementRequest;
 import org.signonce.gateway.replication.HomeMethods.GatewayStatus;
 import org.signonce.gateway.store.Fingerprints;

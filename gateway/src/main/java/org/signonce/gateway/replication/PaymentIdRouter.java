@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.signonce.gateway.payment.PaymentIdDecider;
 import org.signonce.gateway.replication.HomeMethods.DecisionReply;
 import org.signonce.gateway.replication.HomeMethods.DecisionRequest;
 import org.signonce.gateway.store.Fingerprints;

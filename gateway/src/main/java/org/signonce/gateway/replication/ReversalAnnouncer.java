@@ -2,7 +2,7 @@ package org.signonce.gateway.replication;
 
 import java.time.Duration;
 import java.util.List;
-import org.signonce.gateway.reversal.RecentReversals;
+import org.signonce.gateway.store.RecentReversals;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.Access;

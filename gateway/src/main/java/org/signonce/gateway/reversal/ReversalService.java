@@ -11,6 +11,7 @@ import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.FairShareLimiter;
 import org.signonce.gateway.registry.MerchantRegistry;
+import org.signonce.gateway.store.RecentReversals;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.CompletionRequest;

@@ -14,7 +14,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.FairShareLimiter;
-import org.signonce.gateway.payment.PaymentIdDecider;
+import org.signonce.gateway.replication.PaymentIdDecider;
 import org.signonce.gateway.reversal.LedgerOutcomes;
 import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.protocol.RefusalCode;

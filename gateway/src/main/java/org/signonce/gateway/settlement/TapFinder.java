@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.signonce.client.ledger.MerchantQueries;
 import org.signonce.client.ledger.PaymentHistory;
-import org.signonce.gateway.payment.PaymentIdDecider;
+import org.signonce.gateway.replication.PaymentIdDecider;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.ledger.PaymentQuery;

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.signonce.gateway.payment.PaymentIdDecider.Decision;
+import org.signonce.gateway.replication.PaymentIdDecider.Decision;
 import org.signonce.gateway.store.PaymentIdLimits;
 import org.signonce.protocol.Spend;
 import org.signonce.runtime.Cancellable;

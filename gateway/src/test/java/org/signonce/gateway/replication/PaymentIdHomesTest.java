@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.signonce.gateway.payment.PaymentIdDecider.Decision;
+import org.signonce.gateway.replication.PaymentIdDecider.Decision;
 import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.gateway.store.PaymentIdLimits;
 import org.signonce.protocol.Spend;

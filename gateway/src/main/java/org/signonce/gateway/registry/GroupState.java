@@ -1,4 +1,4 @@
-package org.signonce.gateway.replication;
+package org.signonce.gateway.registry;
 
 import java.util.List;
 import org.signonce.protocol.api.ledger.Registry;
@@ -22,13 +22,13 @@ public record GroupState(
         int minQuorumOverlap,
         List<MerchantRecord> merchants)
         implements Encodable {
-    static final Codec<GroupState> CODEC = Codec.of(GroupState::readFrom);
+    public static final Codec<GroupState> CODEC = Codec.of(GroupState::readFrom);
 
     /** About 4 MB. */
     public static final int MAX_MERCHANTS = 120_000;
 
     /** Every committee meets this floor on 2k - n. */
-    static final int LOWEST_FLOOR = 1;
+    public static final int LOWEST_FLOOR = 1;
 
     private static final int VERSION = 1;
 

@@ -1,4 +1,4 @@
-package org.signonce.gateway.reversal;
+package org.signonce.gateway.store;
 
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,4 +1,4 @@
-package org.signonce.gateway.payment;
+package org.signonce.gateway.replication;
 
 import java.util.function.Consumer;
 import org.signonce.protocol.Spend;

@@ -1,4 +1,4 @@
-package org.signonce.gateway.migration;
+package org.signonce.gateway.registry;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
