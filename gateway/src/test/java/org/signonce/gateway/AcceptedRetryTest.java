@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
@@ -95,15 +96,19 @@ class AcceptedRetryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void paidSpendIsAcceptedWithoutItsHomeOnlyIfAGatewayHasSubmittedIt(boolean isSubmittedByGateway) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void paidSpendIsAcceptedWithoutItsHomeOnlyIfAGatewayHasSubmittedIt(
+            boolean isSubmittedByGateway, boolean getsVotes) {
         Payment paid = payer.signPaymentWithHome(0);
         if (isSubmittedByGateway) {
             assertThat(submitAt(0, paid)).isEqualTo(PaymentOutcome.ACCEPTED);
         } else {
             assertThat(submitCertificate(paid)).isEqualTo(Outcome.SETTLED);
         }
-        applyCause(Cause.FORGOTTEN_SPEND);
+        if (!getsVotes) {
+            applyCause(Cause.FORGOTTEN_SPEND);
+        }
+        fixture.runBatches(2);
         fixture.gatewayMachines.subList(0, 3).forEach(machine -> machine.kill());
 
         assertThat(submitAt(OTHER_GROUP, paid))

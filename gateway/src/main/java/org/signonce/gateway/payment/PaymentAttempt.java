@@ -32,7 +32,7 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
  *     AWAITING_PAYMENT_ID it is certified before the home has answered
  *     STORING   it is certified in time, is not reversed, and the home has decided for it
  *     EXPIRED   the deadline passes; the outcome is TIMED_OUT, or PENDING for a spend that cannot be reversed
- *     RESOLVING it is refused for a reason that the retry of an accepted payment can have
+ *     RESOLVING it is refused for a reason that the retry of an accepted payment can have, or the home gives no decision
  *     FINISHED  it is refused otherwise, or its round ends after the deadline; a certificate is discarded
  *
  * AWAITING_PAYMENT_ID to

@@ -294,8 +294,15 @@ public final class PaymentService {
                         continue;
                     }
                     case CollectionResult.Certified<PaymentAttempt> _
-                    when attempt.paymentIdDecision != null && attempt.paymentIdDecision != Decision.THIS_SPEND ->
-                        finishAttempt(attempt, PaymentOutcome.PENDING, nowMillis);
+                    when attempt.paymentIdDecision != null && attempt.paymentIdDecision != Decision.THIS_SPEND -> {
+                        // This may be the retry of a payment that the ledger has paid.
+                        retries.resolveOutcome(
+                                attempt.request,
+                                PaymentOutcome.PENDING,
+                                attempt.deadlineMillis,
+                                beginResolving(attempt, nowMillis));
+                        admission.release(attempt.permit, PaymentOutcome.PENDING);
+                    }
                     case CollectionResult.Certified<PaymentAttempt> quorum -> {
                         if (tryBeginStoring(attempt, quorum.certificate(), timeCheck, nowMillis)) {
                             certified.add(quorum);
@@ -355,17 +362,23 @@ public final class PaymentService {
                 && !(refusal == RefusalCode.REVERSED
                         && recentReversals.hasReceipt(attempt.getPayment().spend()))
                 && retries.needsResolution(attempt.request, refusal)) {
-            attempt.transitionToResolving(nowMillis);
             boolean isProven = attempt.voteRefusal != null && attempt.voteRefusal.isProven();
-            retries.resolveRefusal(attempt.request, refusal, isProven, attempt.deadlineMillis, resolved -> {
-                attempt.transitionToFinished(resolved);
-                deliverOutcome(attempt, environment.getMonotonicMillis());
-            });
+            retries.resolveRefusal(
+                    attempt.request, refusal, isProven, attempt.deadlineMillis, beginResolving(attempt, nowMillis));
         } else {
             attempt.transitionToFinished(outcome);
             deliverOutcome(attempt, nowMillis);
         }
         admission.release(attempt.permit, outcome);
+    }
+
+    /** Moves {@code attempt} to RESOLVING, and returns the callback for the resolver's outcome. */
+    private Consumer<PaymentOutcome> beginResolving(PaymentAttempt attempt, long nowMillis) {
+        attempt.transitionToResolving(nowMillis);
+        return resolved -> {
+            attempt.transitionToFinished(resolved);
+            deliverOutcome(attempt, environment.getMonotonicMillis());
+        };
     }
 
     /** See {@link RecentConflicts}. */

@@ -74,9 +74,15 @@ public final class RetryResolver {
             boolean isProven,
             long deadlineMillis,
             Consumer<PaymentOutcome> callback) {
+        PaymentOutcome outcome = isProven ? PaymentOutcome.ofRefusal(refusal) : PaymentOutcome.ofPending(refusal);
+        resolveOutcome(request, outcome, deadlineMillis, callback);
+    }
+
+    /** Like {@link #resolveRefusal}. The result is {@code outcome} unless the ledger has a record that decides the spend. */
+    void resolveOutcome(
+            PaymentRequest request, PaymentOutcome outcome, long deadlineMillis, Consumer<PaymentOutcome> callback) {
         int partition = ledger.getRouting().getSpendPartition(request.payment().spend());
         PartitionQueue queue = queuesByPartition.computeIfAbsent(partition, _ -> new PartitionQueue());
-        PaymentOutcome outcome = isProven ? PaymentOutcome.ofRefusal(refusal) : PaymentOutcome.ofPending(refusal);
         long nowMillis = environment.getMonotonicMillis();
         new Lookup(queue, request, outcome, nowMillis + (deadlineMillis - nowMillis) / 2, callback).start();
     }
