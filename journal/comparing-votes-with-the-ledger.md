@@ -58,10 +58,20 @@ The first certificate is settled, the node is stopped, and a gateway at once acc
 |---|---|---|---|
 | 0.4.0 | 1,000 | Primary killed | Not within 30 s |
 | 0.5.0 | 10 million | Primary killed | 324 ms |
+| 0.5.0 | 10 million, nearly all in the mirror's snapshot | Primary killed | 286 ms |
 | 0.5.0 | 10 million | Primary paused | 251 ms |
 | 0.5.0 | 1 million | Mirror paused | 756 ms |
 
-In the two large runs the mirror was still copying the newest snapshot, so its index covered about 3 million locks.
+In the other two large runs the mirror was still copying the newest snapshot, so its index covered about 3 million locks.
+
+The table below has the CPU time for each transfer at 1,500 transfers a second, from three alternating runs on the same four cores. The machine was overloaded and the success ratios ranged from 0.25 to 0.99,
+so these figures are rough. They are far above the few microseconds that were expected. The cause was not profiled, and the cost at the peak rate was not measured.
+
+| Role | Before, µs | After, µs |
+|---|---|---|
+| Ledger, both nodes | 191, 200, 213 | 217, 247, 254 |
+| Both watchtowers | 75, 92, 85 | 89, 98, 114 |
+| All processes | 1,841, 1,988, 2,074 | 1,933, 2,186, 2,254 |
 
 ## Still open
 
