@@ -347,7 +347,8 @@ class LedgerReleaseTest {
     }
 
     private Outcome voidTap(SignedSpend spend) {
-        return ledger.submit(new Operation.ReverseSigned(spend), acquirer).outcome();
+        return ledger.submitAsAcquirer(new Operation.ReverseSigned(spend), acquirer)
+                .outcome();
     }
 
     private Outcome voidSpend(SignedSpend spend, SigningKey signerKey) {

@@ -272,6 +272,10 @@ final class SimulatedLedger {
         return call(callback -> client.submitCertificates(certificates, callback));
     }
 
+    Decision submitAsAcquirer(Operation operation, SigningKey signerKey) {
+        return call(callback -> acquirerClient.submitOperation(client.signOperation(operation, signerKey), callback));
+    }
+
     Decision submitAsAcquirer(Certificate certificate) {
         return this.<List<Decision>>call(callback -> acquirerClient.submitCertificates(List.of(certificate), callback))
                 .getFirst();

@@ -93,7 +93,7 @@ class VoidedSpendListTest {
                 .mapToObj(offset -> ledger.createSpend(locks.getFirst(), offset, 1, merchants.getFirst()))
                 .map(tap -> ledger.client.signOperation(new Operation.ReverseSigned(tap), acquirers.getFirst()))
                 .toList();
-        ledger.<List<Decision>>call(callback -> ledger.client.submitOperations(reversals, callback));
+        ledger.<List<Decision>>call(callback -> ledger.acquirerClient.submitOperations(reversals, callback));
 
         releaseCoins(locks.getFirst(), locks.getFirst().range(0, tapCount));
 
@@ -106,13 +106,35 @@ class VoidedSpendListTest {
     void spendLeavesTheListAfterTheFallbackTime() {
         startLedger(1, LOCK_AMOUNT, 40);
         SignedSpend tap = ledger.createSpend(locks.getFirst(), 0, 10, merchants.getFirst());
-        ledger.submit(new Operation.ReverseSigned(tap), acquirers.getFirst());
+        ledger.submitAsAcquirer(new Operation.ReverseSigned(tap), acquirers.getFirst());
         assertThat(takeAllSpends(acquirers.getFirst())).containsExactly(tap);
 
         ledger.awaitConfirmed(41);
 
         assertThat(takeAllSpends(acquirers.getFirst())).isEmpty();
         assertThat(listReturnedIds(merchants.getFirst())).isEmpty();
+    }
+
+    /** Anyone can create an acquirer, and no gateway would ever take its entries from the ledger's heap. */
+    @Test
+    void callerThatIsNoGatewayListsASpendOnlyForARegisteredAcquirer() {
+        startLedger(1, LOCK_AMOUNT, FALLBACK_HEIGHT);
+        SigningKey key = acquirers.getFirst();
+        SignedSpend tap = ledger.createSpend(locks.getFirst(), 0, 10, merchants.getFirst());
+        SignedOperation reversal = ledger.client.signOperation(new Operation.ReverseSigned(tap), key);
+
+        CallResult<Decision> result = ledger.tryCall(callback -> ledger.client.submitOperation(reversal, callback));
+
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        CallResult.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FORBIDDEN));
+        assertThat(takeAllSpends(key)).isEmpty();
+        ledger.apply(
+                new Operation.RegisterAcquirer(ledger.keys.createKey().getPublicKey(), key.getPublicKey()),
+                ledger.keys.issuerKey);
+        assertThat(ledger.submit(reversal).outcome()).isEqualTo(Outcome.VOIDED);
+        assertThat(takeAllSpends(key)).containsExactly(tap);
     }
 
     @Test
@@ -122,7 +144,7 @@ class VoidedSpendListTest {
         SigningKey newKey = ledger.keys.createKey();
         SigningKey identityKey = ledger.keys.createKey();
         SignedSpend tap = ledger.createSpend(locks.getFirst(), 0, 10, merchants.getFirst());
-        ledger.submit(new Operation.ReverseSigned(tap), oldKey);
+        ledger.submitAsAcquirer(new Operation.ReverseSigned(tap), oldKey);
         ledger.apply(
                 new Operation.RegisterAcquirer(identityKey.getPublicKey(), oldKey.getPublicKey()),
                 ledger.keys.issuerKey);
@@ -171,9 +193,10 @@ class VoidedSpendListTest {
                 case 1 -> reverseTap(tap, new Operation.ReverseSigned(tap.signed), merchant);
                 case 2 -> {
                     var forged = new Operation.ReverseSigned(tap.signed.spend().sign(merchant));
-                    assertThat(ledger.submit(forged, acquirer).outcome()).isEqualTo(Outcome.INVALID_SIGNATURE);
+                    assertThat(ledger.submitAsAcquirer(forged, acquirer).outcome())
+                            .isEqualTo(Outcome.INVALID_SIGNATURE);
                     SigningKey otherAcquirer = acquirers.get(1 - tap.acquirerIndex);
-                    assertThat(ledger.submit(new Operation.ReverseSigned(tap.signed), otherAcquirer)
+                    assertThat(ledger.submitAsAcquirer(new Operation.ReverseSigned(tap.signed), otherAcquirer)
                                     .outcome())
                             .isEqualTo(Outcome.UNAUTHORIZED);
                     // Even a refused operation proves the owner's signature.
@@ -209,8 +232,10 @@ class VoidedSpendListTest {
 
         private void reverseTap(Tap tap, Operation reversal, SigningKey signerKey) {
             boolean isPaid = certified.contains(tap) && !voided.contains(tap);
-            assertThat(ledger.submit(reversal, signerKey).outcome())
-                    .isEqualTo(isPaid ? Outcome.REFUND_DUE : Outcome.VOIDED);
+            Decision decision = reversal instanceof Operation.ReverseSigned
+                    ? ledger.submitAsAcquirer(reversal, signerKey)
+                    : ledger.submit(reversal, signerKey);
+            assertThat(decision.outcome()).isEqualTo(isPaid ? Outcome.REFUND_DUE : Outcome.VOIDED);
             if (!isPaid) {
                 voided.add(tap);
             }

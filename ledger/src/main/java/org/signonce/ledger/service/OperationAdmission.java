@@ -57,6 +57,16 @@ final class OperationAdmission {
         });
     }
 
+    /**
+     * Returns whether one of {@code operations} could list a voided spend under a key that the issuer has not registered. Anyone can
+     * create such an acquirer, and its entries stay in the heap until a gateway takes them.
+     */
+    boolean hasUnregisteredListing(List<SignedOperation> operations) {
+        return operations.stream()
+                .anyMatch(signed -> signed.operation() instanceof Operation.ReverseSigned
+                        && !partition.getView().isRegisteredKey(signed.signer()));
+    }
+
     /** Charges {@code operations} to the budget and returns null, or returns why they have to wait. */
     @Nullable
     String admitOperations(List<SignedOperation> operations, int submissionBytes, boolean isFromAcquirer) {

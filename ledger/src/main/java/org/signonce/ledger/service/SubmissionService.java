@@ -384,6 +384,12 @@ public final class SubmissionService {
                         isVersion2Scheduled() ? certificates.markFromAcquirer() : certificates,
                         readSet,
                         decisions -> callback.accept(new CallResult.Success<>(decisions)));
+            case Command.RunOperations run
+            when !submission.isFromAcquirer() && admission.hasUnregisteredListing(run.operations()) ->
+                callback.accept(
+                        new CallResult.Failure<>(
+                                ErrorCode.FORBIDDEN,
+                                "only a gateway or a registered acquirer may reverse a signed spend; reverse it without the owner's signature"));
             case Command.RunOperations run -> {
                 String refusal = admission.admitOperations(
                         run.operations(), submission.bytes().length, submission.isFromAcquirer());

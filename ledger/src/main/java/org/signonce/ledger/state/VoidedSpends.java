@@ -27,7 +27,7 @@ import org.signonce.protocol.crypto.PublicKey;
  * and the history holds the signed spends. See journal/returns-through-any-gateway.md.
  */
 public final class VoidedSpends {
-    /** The limit of one registered acquirer, and of all others together. An entry takes about 700 bytes of heap with its schedule. */
+    /** The limit of one registered acquirer, and of all others together. An entry takes 0.7 to 2.1 kB of heap with its schedule. */
     static final int MAX_ENTRIES = 1 << 18;
 
     /** A merchant can list this many however full the list is. */

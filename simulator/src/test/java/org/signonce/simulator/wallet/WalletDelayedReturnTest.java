@@ -16,6 +16,7 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.simulator.network.NetworkScenario;
@@ -75,7 +76,12 @@ class WalletDelayedReturnTest {
         SignedSpend spend = device.signUnusedPayment(300).signedSpend();
         shop.simulation.runFor(Duration.ofSeconds(8));
         assertThat(device.synchronizeRepeatedly(10, 1_000).spendable()).isEqualTo(1_000);
-        shop.ledger.submitOperation(new Operation.ReverseSigned(spend), shop.merchantKey);
+        SigningKey reversalKey = shop.testbed.reversalKey;
+        shop.ledger.submitOperation(
+                new Operation.RegisterAcquirer(
+                        SigningKey.generate(shop.testbed.random).getPublicKey(), reversalKey.getPublicKey()),
+                shop.testbed.issuerKey);
+        shop.ledger.submitOperation(new Operation.ReverseSigned(spend), reversalKey);
         shop.runBatches(3);
 
         var ledger = new LedgerClient(
