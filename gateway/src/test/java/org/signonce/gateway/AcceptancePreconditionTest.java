@@ -24,7 +24,7 @@ class AcceptancePreconditionTest {
 
     @Test
     void acceptanceWaitsForAPeersFsync() {
-        peers.forEach(peer -> peer.setDiskLatency(DelayRange.ofMillis(500, 500)));
+        runAfterPaymentIdDecision(() -> peers.forEach(peer -> peer.setDiskLatency(DelayRange.ofMillis(500, 500))));
         long startMillis = fixture.getNowMillis();
 
         assertThat(submitWithLongTimeout(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);

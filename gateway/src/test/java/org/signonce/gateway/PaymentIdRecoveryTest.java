@@ -69,8 +69,7 @@ class PaymentIdRecoveryTest {
 
         assertSecondSpendIsNotAccepted(2, 0, 1);
         IntStream.range(0, 3)
-                .forEach(index ->
-                        assertThat(submitAt(index, first)).isIn(PaymentOutcome.ACCEPTED, PaymentOutcome.PENDING));
+                .forEach(index -> assertThat(submitAt(index, first)).isEqualTo(PaymentOutcome.ACCEPTED));
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(GatewayFixture.PRICE);
     }
 

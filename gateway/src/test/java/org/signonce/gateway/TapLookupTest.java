@@ -2,6 +2,7 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,23 @@ class TapLookupTest {
     }
 
     @Test
+    void voidedSpendIsNotShownWhileTheHoldersOfTheAcceptedOneArePaused() {
+        Payment voided = payer.signPaymentWithHome(0);
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, voided));
+        fixture.runBatches(2);
+        fixture.dropMethods("ledger.submit_certificates");
+        assertThat(fixture.submitPayment(payer.signAgain(voided))).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(1);
+        fixture.gatewayMachines.subList(0, 2).forEach(SimulatedMachine::pause);
+
+        CallResult<Spend> result = findTap(2, voided);
+
+        expectFailure(
+                "without its home, a payment ID shows a voided spend although another is accepted and unsettled",
+                () -> assertFailure(result, ErrorCode.UNAVAILABLE));
+    }
+
+    @Test
     void acceptedTapIsFoundAlthoughItsShopperHasSettledItFirst() {
         settleDirectly(tap);
         assertThat(fixture.submitPayment(tap)).isEqualTo(PaymentOutcome.ACCEPTED);
@@ -124,9 +142,13 @@ class TapLookupTest {
     }
 
     private CallResult<Spend> findTap(int gatewayIndex) {
+        return findTap(gatewayIndex, tap);
+    }
+
+    private CallResult<Spend> findTap(int gatewayIndex, Payment payment) {
         return fixture.simulation.await(callback -> fixture.client.findPayment(
                 fixture.getGateway(gatewayIndex),
-                new PaymentLookup(fixture.terminal, tap.spend().paymentId()),
+                new PaymentLookup(fixture.terminal, payment.spend().paymentId()),
                 GatewayFixture.LONG_TIMEOUT,
                 callback));
     }

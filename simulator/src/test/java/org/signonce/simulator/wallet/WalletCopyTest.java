@@ -43,6 +43,25 @@ class WalletCopyTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"400, false", "1000, false", "400, true", "1000, true"})
+    void olderCopyWaitsForAnUnsettledTransferOfALockThatItKnowsOrNot(long amount, boolean isLockKnown) {
+        Shop.Device copy = shop.copyWallet(isLockKnown ? original.fundLocks(1_000) : original);
+        if (!isLockKnown) {
+            original.fundLocks(1_000);
+        }
+        Cancellable loss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES));
+        Transfer first = sendOrder(original, amount);
+        copy.fundLocks(2_000);
+
+        assertThatThrownBy(() -> sendOrder(copy, amount)).isInstanceOf(CallFailedException.class);
+        loss.cancel();
+        shop.runBatches(15);
+        assertIsRepetition(sendOrder(copy, amount), first);
+    }
+
     @Test
     void olderCopyRecognizesAListThatSpentALockWhichItNeverHeld() {
         Shop.Device copy = shop.copyWallet(original);
@@ -73,6 +92,7 @@ class WalletCopyTest {
     @ValueSource(longs = {400, 1_000})
     void copyThatFindsCoinsSignedElsewhereSendsNothingUntilItHasReadTheTransfers(long amount) {
         Shop.Device copy = shop.copyWallet(original.fundLocks(1_000, 1_000));
+        shop.await(copy.wallet.refresh());
         Transfer first = sendOrder(original, amount);
         shop.runBatches(3);
         Cancellable loss = dropTransferReads();
