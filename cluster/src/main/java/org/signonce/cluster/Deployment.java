@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.Json;
@@ -80,6 +81,11 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
         return listNodes(role).stream().filter(node -> node.group() == group).toList();
     }
 
+    /** Includes the groups that were added later, which {@link #topology} does not count. */
+    public int countGatewayGroups() {
+        return listNodes(Role.GATEWAY).size() / Topology.GATEWAYS_PER_GROUP;
+    }
+
     public List<String> listOrganizationNames() {
         return nodes.stream().map(NodeSpec::organization).distinct().toList();
     }
@@ -115,10 +121,14 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
     }
 
     public Deployment withNode(NodeSpec node) {
+        return withNodes(List.of(node));
+    }
+
+    public Deployment withNodes(List<NodeSpec> added) {
         return new Deployment(
                 directory,
                 topology,
-                Stream.concat(nodes.stream(), Stream.of(node)).toList());
+                Stream.concat(nodes.stream(), added.stream()).toList());
     }
 
     public Deployment withoutNodes(List<NodeSpec> removed) {
@@ -176,11 +186,15 @@ public record Deployment(Path directory, Topology topology, List<NodeSpec> nodes
     /** Updates only the cluster directory's own file and those of {@code updatedNodes}. */
     public void updateNetworkFiles(String organization, List<NodeSpec> updatedNodes) {
         String certificate = getOrganization(organization).readAuthority().getCertificatePem();
+        updateNetworkFiles(updatedNodes, network -> network.withCaCertificate(organization, certificate));
+    }
+
+    /** Applies {@code update} to the cluster directory's own network file and to those of {@code updatedNodes}. */
+    public void updateNetworkFiles(List<NodeSpec> updatedNodes, UnaryOperator<NetworkDirectory> update) {
         Stream.concat(Stream.of(directory), updatedNodes.stream().map(this::getNodeDirectory))
                 .map(parent -> parent.resolve(OrganizationDirectory.NETWORK_FILE))
                 .filter(Files::exists)
-                .forEach(file ->
-                        Json.write(file, NetworkDirectory.read(file).withCaCertificate(organization, certificate)));
+                .forEach(file -> Json.write(file, update.apply(NetworkDirectory.read(file))));
     }
 
     public SigningKey readIssuerKey() {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.signonce.cluster.HostList.Host;
 import org.signonce.protocol.Arguments;
 import org.signonce.runtime.rpc.Endpoint;
@@ -51,17 +52,44 @@ public final class NodeLayout {
      * next host of its site: consecutive operators, and consecutive members of any other group, are in consecutive sites.
      */
     public static List<NodeSpec> assignHosts(Topology topology, List<Host> hosts, int firstPort) {
+        return assignHosts(assignLoopbackPorts(topology, nodeIndex -> 0), groupBySite(hosts), List.of(), firstPort);
+    }
+
+    /**
+     * Returns the members of an additional gateway group, assigned as in {@link #assignHosts(Topology, List, int)}. Within a site, the
+     * hosts with the fewest nodes of {@code deployment} come first.
+     */
+    public static List<NodeSpec> createNextGatewayGroup(Deployment deployment, List<Host> hosts, int firstPort) {
+        Comparator<Host> byNodeCount = Comparator.comparingLong(host -> deployment.nodes().stream()
+                .filter(node -> node.host().equals(host.name()))
+                .count());
+        List<List<Host>> sites = groupBySite(hosts).stream()
+                .map(siteHosts ->
+                        siteHosts.stream().distinct().sorted(byNodeCount).toList())
+                .toList();
+        List<NodeSpec> members = IntStream.range(0, Topology.GATEWAYS_PER_GROUP)
+                .mapToObj(index -> createNode(
+                        Role.GATEWAY, deployment.countGatewayGroups(), index, new Host(LOOPBACK_HOST, null), 0))
+                .toList();
+        return assignHosts(members, sites, deployment.nodes(), firstPort);
+    }
+
+    private static List<List<Host>> groupBySite(List<Host> hosts) {
         if (hosts.isEmpty()) {
             throw new IllegalArgumentException("the host list is empty");
         }
-        List<NodeSpec> nodes = new ArrayList<>();
-        List<ArrayDeque<Host>> sites = List.copyOf(hosts.stream()
+        return List.copyOf(hosts.stream()
                 .collect(Collectors.groupingBy(
-                        host -> Optional.ofNullable(host.site()),
-                        LinkedHashMap::new,
-                        Collectors.toCollection(ArrayDeque::new)))
+                        host -> Optional.ofNullable(host.site()), LinkedHashMap::new, Collectors.toList()))
                 .values());
-        for (NodeSpec node : assignLoopbackPorts(topology, nodeIndex -> 0)) {
+    }
+
+    /** Returns {@code newNodes} with hosts, and with ports that {@code existingNodes} do not use. */
+    private static List<NodeSpec> assignHosts(
+            List<NodeSpec> newNodes, List<List<Host>> hostsBySite, List<NodeSpec> existingNodes, int firstPort) {
+        List<NodeSpec> nodes = new ArrayList<>(existingNodes);
+        List<ArrayDeque<Host>> sites = hostsBySite.stream().map(ArrayDeque::new).toList();
+        for (NodeSpec node : newNodes) {
             // Every vote waits for an operator's replicas, so they share a site.
             int siteIndex = node.group() + (node.role() == Role.GUARANTOR ? 0 : node.index());
             ArrayDeque<Host> siteHosts = sites.get(siteIndex % sites.size());
@@ -70,7 +98,7 @@ public final class NodeLayout {
             int port = findFreePort(nodes, host.name(), firstPort);
             nodes.add(createNode(node.role(), node.group(), node.index(), host, port));
         }
-        return nodes;
+        return nodes.subList(existingNodes.size(), nodes.size());
     }
 
     /** Orders {@code nodes} by {@link Role#getUpgradeStep}, with the ledger's mirrors first. The sort is stable. */

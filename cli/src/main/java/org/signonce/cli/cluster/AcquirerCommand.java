@@ -29,7 +29,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code signonce acquirer}. */
-@Command(name = "acquirer", description = "Register an acquirer's identity key, and rotate its reversal key.")
+@Command(
+        name = "acquirer",
+        description = "Register an acquirer's identity key, rotate its reversal key, and add gateways.",
+        subcommands = AddGatewayGroupCommand.class)
 public final class AcquirerCommand {
     private static final Duration SEAL_TIMEOUT_MARGIN = Duration.ofMinutes(1);
 

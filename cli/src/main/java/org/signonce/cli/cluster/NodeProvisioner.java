@@ -78,12 +78,7 @@ record NodeProvisioner(OperatorOptions options, OperatorAdmin admin) {
 
     void startLocalNodes(List<NodeSpec> nodes) throws IOException, InterruptedException {
         try (LocalCluster cluster = LocalCluster.attach(options.getDirectory())) {
-            for (NodeSpec node : nodes) {
-                if (cluster.findProcess(node).isEmpty()) {
-                    cluster.startNode(node);
-                }
-            }
-            cluster.waitUntilReady(nodes, options.output::printProgress);
+            cluster.startNodes(nodes, options.output::printProgress);
         }
     }
 

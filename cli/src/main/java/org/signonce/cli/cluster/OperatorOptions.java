@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ClusterOption;
-import org.signonce.cli.common.CommandExecution;
 import org.signonce.cli.common.Output;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.admin.AdminSession;
@@ -50,11 +49,8 @@ final class OperatorOptions {
         return Deployment.load(getDirectory());
     }
 
-    /** Excludes the other commands that change nodes or certificates until this one ends, and then reads the directory. */
     Deployment lockDeployment() throws IOException {
-        CommandExecution.acquireLock(
-                loadDeployment().directory(), "cluster directory", "another 'node' or 'certificate' command");
-        return loadDeployment();
+        return cluster.lockDeployment();
     }
 
     AdminSession openSession() throws IOException {

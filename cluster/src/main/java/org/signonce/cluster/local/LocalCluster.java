@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.Directories;
+import org.signonce.cluster.HostList;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
@@ -102,6 +103,16 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Returns the members of an additional gateway group, on free ports. */
+    public static List<NodeSpec> chooseNextGatewayGroup(Deployment deployment) throws IOException {
+        try (PortReservation ports = PortReservation.reserve(Topology.GATEWAYS_PER_GROUP, NodeSpec.PORT_COUNT)) {
+            return NodeLayout.createNextGatewayGroup(
+                    deployment,
+                    List.of(new HostList.Host(NodeLayout.LOOPBACK_HOST, null)),
+                    ports.getFirstPort(0, NodeSpec.PORT_COUNT));
+        }
+    }
+
     /** Adds {@code node} to the cluster directory with an initialized disk, and does not start it. Safe to repeat. */
     public static void addNode(Deployment deployment, NodeSpec node) throws IOException {
         if (!deployment.nodes().contains(node)) {
@@ -144,16 +155,21 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts every node that is not running and waits until all are ready. */
     public void startAll(Consumer<String> progress) throws IOException, InterruptedException {
-        for (NodeSpec node : deployment.nodes()) {
-            if (findProcess(node).isEmpty()) {
-                startNode(node);
-            }
-        }
-        waitUntilReady(deployment.nodes(), progress);
+        startNodes(deployment.nodes(), progress);
         if (JvmOptions.isSmallMachine()) {
             archive.createIfMissing(
                     deployment.nodes().stream().map(this::getClassListFile).toList());
         }
+    }
+
+    /** Starts those of {@code nodes} that are not running and waits until all of them are ready. */
+    public void startNodes(List<NodeSpec> nodes, Consumer<String> progress) throws IOException, InterruptedException {
+        for (NodeSpec node : nodes) {
+            if (findProcess(node).isEmpty()) {
+                startNode(node);
+            }
+        }
+        waitUntilReady(nodes, progress);
     }
 
     /** Starts the process and returns without waiting for readiness. */

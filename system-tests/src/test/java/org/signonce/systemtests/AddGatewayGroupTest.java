@@ -1,0 +1,154 @@
+package org.signonce.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.systemtests.ClusterExtension.waitUntil;
+import static org.signonce.systemtests.TestRandom.RANDOM;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.signonce.cli.SignonceCommand;
+import org.signonce.cli.common.ExitCode;
+import org.signonce.client.gateway.GatewayClient;
+import org.signonce.cluster.Deployment;
+import org.signonce.cluster.NodeProbe;
+import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.PaymentIdHome;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.config.Json;
+
+/** Real processes: follows "Add a group" of docs/payment-ids.md while a terminal takes payments. */
+class AddGatewayGroupTest {
+    @RegisterExtension
+    static final ClusterExtension CLUSTER =
+            new ClusterExtension(ClusterExtension.createSmallTopology().build());
+
+    private final Path directory = CLUSTER.getDeployment().directory();
+    private final PublicKey merchant = CLUSTER.createMerchant().getPublicKey();
+    private final GatewayCredential credential =
+            new TokenAuthority(CLUSTER.getDeployment().readTokenSecret()).issueTerminalCredential(merchant, 1);
+    private OwnedLock lock;
+    private ProvenLock provenLock;
+    private long nextOffset;
+
+    @Test
+    void groupIsAddedUnderLoadAndEarlierIdsStayAssigned() throws Exception {
+        lock = CLUSTER.closeAfterTest(new OwnedLock(CLUSTER.getDeployment(), 1_000));
+        provenLock = lock.fetchStatus().getOrThrow().getProvenLock();
+        NodeSpec firstGateway = CLUSTER.getDeployment().getNode("gateway-0-0");
+        List<PaymentId> usedIds = List.of(createPaymentId(0), createPaymentId(1));
+        for (PaymentId paymentId : usedIds) {
+            assertThat(payUntilDecided(firstGateway, paymentId)).isEqualTo(PaymentOutcome.ACCEPTED);
+        }
+        assertThat(fetchLayout(firstGateway)).isEqualTo(1);
+        Path olderCopy = copyOlderDirectory();
+
+        var load = new PaymentLoad(new Shoppers(CLUSTER, 2, 100_000).listWallets(), CLUSTER.openTerminal(merchant));
+        List<NodeSpec> gateways;
+        try (load) {
+            load.waitForMorePayments(10);
+            addGroupWithoutStdout();
+            JsonNode result = CLUSTER.runCommand("acquirer", "add-gateway-group", "--output", "json")
+                    .requireSuccess()
+                    .parseStdout();
+            assertThat(result.get("group").asInt()).isEqualTo(1);
+            assertRefused(CLUSTER.runCommand("acquirer", "add-gateway-group"), "first restart each gateway");
+            gateways = Deployment.load(directory).listNodes(Role.GATEWAY);
+            assertThat(gateways).hasSize(6);
+
+            List<String> restart = new ArrayList<>(List.of("cluster", "restart"));
+            result.get("gateways_to_restart").forEach(name -> restart.add(name.asText()));
+            CLUSTER.runCommand(restart.toArray()).requireSuccess();
+            for (NodeSpec gateway : gateways) {
+                waitUntil(gateway.name() + " has payment_id_layout 2", () -> fetchLayout(gateway) == 2);
+            }
+            load.waitForMorePayments(20);
+        }
+
+        assertThat(load.listFailures()).isEmpty();
+        for (NodeSpec gateway : gateways) {
+            for (int home = 0; home < 2; home++) {
+                assertThat(payUntilDecided(gateway, usedIds.get(home)).refusal())
+                        .as("a second spend at %s for an ID of home %d", gateway.name(), home)
+                        .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+                assertThat(payUntilDecided(gateway, createPaymentId(home))).isEqualTo(PaymentOutcome.ACCEPTED);
+            }
+        }
+        assertRefused(
+                CommandResult.runCommand("acquirer", "add-gateway-group", "--cluster", olderCopy),
+                "use the newest cluster directory");
+    }
+
+    /** The command fails at its last step, so the next run must resume it. */
+    private void addGroupWithoutStdout() {
+        var closedWriter = new PrintWriter(Writer.nullWriter());
+        closedWriter.close();
+        int exitCode = SignonceCommand.createCommandLine()
+                .setOut(closedWriter)
+                .execute("acquirer", "add-gateway-group", "--cluster", directory.toString());
+        assertThat(exitCode).isEqualTo(ExitCode.ERROR);
+    }
+
+    private Path copyOlderDirectory() throws IOException {
+        Path copy = CLUSTER.createDirectory("older");
+        Files.createDirectories(copy.resolve("organizations/acquirer"));
+        for (String file : List.of("cluster.json", "network.json", "organizations/acquirer/admin.pem")) {
+            Files.copy(directory.resolve(file), copy.resolve(file));
+        }
+        return copy;
+    }
+
+    private static void assertRefused(CommandResult result, String expectedMessage) {
+        assertThat(result.stderr()).contains(expectedMessage);
+        assertThat(result.exitCode()).isEqualTo(ExitCode.REFUSED);
+    }
+
+    private static int fetchLayout(NodeSpec gateway) throws IOException {
+        return Json.parse("/status", NodeProbe.fetchPage(gateway, "/status"), JsonNode.class)
+                .path("payment_id_layout")
+                .asInt();
+    }
+
+    /** Returns a new ID whose home among two groups is {@code home}. */
+    private PaymentId createPaymentId(int home) {
+        PaymentId paymentId;
+        do {
+            paymentId = PaymentId.createRandom(credential.terminalId(), RANDOM);
+        } while (PaymentIdHome.selectGroup(lock.networkId, merchant, paymentId, 2) != home);
+        return paymentId;
+    }
+
+    /** Signs a spend of unused coins, and submits it until it is accepted or finally refused. */
+    private PaymentOutcome payUntilDecided(NodeSpec gateway, PaymentId paymentId) throws Exception {
+        Spend spend = lock.createSpend(nextOffset++, 1, merchant, paymentId);
+        var payment = new Payment(spend.sign(lock.ownerKey), List.of(provenLock));
+        var requests = List.of(PaymentRequest.ofTerminal(credential, payment, 1, 5_000));
+        var lastOutcome = new AtomicReference<PaymentOutcome>();
+        waitUntil(gateway.name() + " decides the payment", () -> {
+            PaymentOutcome outcome = lock.environment.await(callback -> new GatewayClient(lock.environment)
+                    .submitPayments(gateway.toEndpoint(), requests, (_, result) -> callback.accept(result)));
+            lastOutcome.set(outcome);
+            return outcome.isAccepted()
+                    || (outcome.refusal() != null && !outcome.refusal().isRetryable());
+        });
+        return lastOutcome.get();
+    }
+}
