@@ -11,6 +11,7 @@ import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.LockStatus;
@@ -31,6 +32,7 @@ final class OwnedLock implements AutoCloseable {
     final SigningKey ownerKey = ClusterExtension.generateKey();
     final ProductionEnvironment environment;
     private final LedgerClient ledger;
+    private final LedgerClient issuerLedger;
     private final Lock lock;
 
     OwnedLock(Deployment deployment, long amount) throws Exception {
@@ -38,11 +40,13 @@ final class OwnedLock implements AutoCloseable {
         networkId = network.parameters().networkId();
         environment = ProductionEnvironment.builder("owner", network).build();
         ledger = new LedgerClient(environment, network).setReaderKey(() -> ownerKey);
+        SigningKey issuerKey = deployment.readIssuerKey();
+        issuerLedger = new LedgerClient(environment, network).setReaderKey(() -> issuerKey);
         var terms = new LockTerms(
                 ownerKey.getPublicKey(),
                 0,
                 System.currentTimeMillis() + network.parameters().lockLifetimeMillis());
-        submitOperation(new Operation.Issue(ownerKey.getPublicKey(), amount), deployment.readIssuerKey());
+        submitOperation(new Operation.Issue(ownerKey.getPublicKey(), amount), issuerKey);
         lock = submitOperation(new Operation.FundLocks(List.of(new LockOrder(terms, amount))), ownerKey)
                 .getFundedLocks(networkId)
                 .getFirst();
@@ -73,6 +77,13 @@ final class OwnedLock implements AutoCloseable {
 
     CallResult<LockStatus> fetchStatus() throws Exception {
         return environment.await(callback -> ledger.getLock(0, lock.owner(), lock.computeId(networkId), callback));
+    }
+
+    long fetchBalance(PublicKey account) throws Exception {
+        return environment
+                .<CallResult<AccountStatus>>await(callback -> issuerLedger.getAccount(account, callback))
+                .getOrThrow()
+                .balance();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,10 +22,15 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Pays new payment IDs during an upgrade, and sends second spends of new and old IDs to the gateways of every group. It reverses
- * none of them, so the merchant's balance shows one that is charged.
+ * none of them, so the merchant's balance shows one that is charged. It also resubmits payments whose reversal is final.
+ *
+ * <p>The workloads' {@code resubmissions} do not serve here: they hold gateways of the previous release to the current promises.
  */
 final class PaymentIdProbe implements AutoCloseable {
     private static final long FUNDS = 1_000_000;
@@ -41,6 +47,7 @@ final class PaymentIdProbe implements AutoCloseable {
     private final List<Acceptance> acceptances = new ArrayList<>();
     private final ProvenLock provenLock;
     private long nextOffset;
+    private int reversalCount;
 
     PaymentIdProbe(Release release, Deployment deployment, Path directory, long seed) throws Exception {
         credential = release.createTerminal(deployment, Files.createDirectories(directory));
@@ -55,7 +62,7 @@ final class PaymentIdProbe implements AutoCloseable {
         upgradedNodes.add(node);
     }
 
-    /** Pays a new ID, and then reuses that one and a random earlier one. */
+    /** Pays a new ID, and then reuses that one and a random earlier one. Then it reverses another payment. */
     void runRound() throws Exception {
         Payment payment = signPayment(PaymentId.createRandom(credential.terminalId(), random));
         ClusterExtension.waitUntil("a gateway accepts " + payment.spend().paymentId(), () -> {
@@ -65,10 +72,11 @@ final class PaymentIdProbe implements AutoCloseable {
         });
         reusePaymentId(acceptances.getLast());
         reusePaymentId(acceptances.get(random.nextInt(acceptances.size())));
+        reverseAndResubmit();
     }
 
     /** Requires that every gateway is upgraded and running. */
-    void assertEachIdIsChargedOnce() throws Exception {
+    void assertBalances() throws Exception {
         for (Acceptance acceptance : acceptances) {
             reusePaymentId(acceptance);
             assertThat(submitPayment(gateways.getFirst(), acceptance.payment()).refusal())
@@ -76,7 +84,10 @@ final class PaymentIdProbe implements AutoCloseable {
                     .matches(refusal -> refusal == null || refusal.isRetryable());
         }
         Thread.sleep(3 * lock.network.parameters().batchIntervalMillis());
-        assertThat(lock.fetchStatus().getOrThrow().spentAmount()).isEqualTo(acceptances.size());
+        assertThat(lock.fetchBalance(credential.merchant())).isEqualTo(acceptances.size());
+        assertThat(lock.fetchStatus().getOrThrow().spentAmount())
+                .as("the accepted and the returned coins")
+                .isEqualTo(acceptances.size() + reversalCount);
     }
 
     @Override
@@ -95,6 +106,28 @@ final class PaymentIdProbe implements AutoCloseable {
                         .as("%s accepts a second spend for the ID of %s", gateway.name(), first)
                         .isFalse();
             }
+        }
+    }
+
+    private void reverseAndResubmit() throws Exception {
+        Payment payment = signPayment(PaymentId.createRandom(credential.terminalId(), random));
+        var requests = List.of(new ReversalRequest(credential, payment));
+        ClusterExtension.waitUntil("the reversal of %s is final".formatted(payment.id()), () -> {
+            Endpoint gateway = gateways.get(random.nextInt(gateways.size())).toEndpoint();
+            return lock.environment
+                    .<SettlementOutcome>await(callback -> new GatewayClient(lock.environment)
+                            .reversePayments(
+                                    gateway,
+                                    requests,
+                                    Duration.ofMillis(TIMEOUT_MILLIS),
+                                    (_, outcome) -> callback.accept(outcome)))
+                    .isReversed();
+        });
+        reversalCount++;
+        for (NodeSpec gateway : gateways) {
+            assertThat(submitPayment(gateway, payment).isAccepted())
+                    .as("%s accepts the reversed spend %s", gateway.name(), payment.id())
+                    .isFalse();
         }
     }
 

@@ -32,8 +32,8 @@ import org.signonce.testkit.workload.WorkloadFile;
 
 /**
  * Replaces every node of a cluster of the previous release, one at a time: the roles in the documented order, and the nodes of each in a
- * seeded random order. A terminal of that release pays and cancels taps throughout, and a {@link PaymentIdProbe} reuses payment IDs.
- * Checked benchmark runs add failed taps, final reversals and conflict probes, as many runs as the upgrade takes.
+ * seeded random order. A terminal of that release pays and cancels taps throughout, and a {@link PaymentIdProbe} reuses payment IDs and reversed spends.
+ * Checked benchmark runs add failed taps and conflict probes, as many runs as the upgrade takes.
  */
 class RollingUpgradeTest {
     private static final long ORDER_SEED = Long.getLong("signonce.seed", 1);
@@ -50,7 +50,7 @@ class RollingUpgradeTest {
                 "wallets": {"count": 100}, "merchants": {"count": 10}, "inputs_per_spend": {"min": 1, "max": 2},
                 "tap_timeout_millis": 30000, "wallet_to_wallet_ratio": 0.05, "duplicate_ratio": 0.05, "abort_ratio": 0.05
               },
-              "cheating": {"conflict_probes": {"rate_per_second": 10}, "resubmissions": {"rate_per_second": 2}}
+              "cheating": {"conflict_probes": {"rate_per_second": 10}}
             }""";
 
     private final Path directory =
@@ -91,7 +91,7 @@ class RollingUpgradeTest {
                 runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, idProbe, release));
 
                 program.assertTapsSettled();
-                idProbe.assertEachIdIsChargedOnce();
+                idProbe.assertBalances();
                 splitCoins.assertReleased();
             }
         }
