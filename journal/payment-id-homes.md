@@ -52,6 +52,10 @@ report as finished. Refusing payments until two members are upgraded would have 
   a success of 0.64. Silence is now measured on a clock that stops while the process does.
 - The hedge delay was capped at 80 ms, which is below a decision at a home in other sites. Every call would have gone to all three members.
 - A member that follows its peers but is never asked counts no payments, so nothing expired and its table had no bound.
+- With the third gateway down, a restarted member was ready up to 200 ms before it held its peer's promise again. Restarting that peer in the gap stopped the group until the third returned.
+  Readiness now includes the hand-over. Storing the promise would also close the gap, but an old disk could then hold one that was released.
+- A stop waited for the hand-over only if a peer was already known to be missing, and trusted replies of a peer's previous process. It now needs replies to calls that began after the signal,
+  which costs one round trip and one 20 ms poll. Its limit rose from 2 s to 5 s, because detecting a pause alone takes a second of running time.
 
 ## Tests
 

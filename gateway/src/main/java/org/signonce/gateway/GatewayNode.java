@@ -62,6 +62,9 @@ public final class GatewayNode implements Node {
     private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
     private static final long MAX_DRAIN_MILLIS = 2_000;
 
+    /** A paused peer counts as missing only after 1 s, and later on an overloaded machine. */
+    private static final long MAX_HAND_OVER_MILLIS = 5_000;
+
     private final Environment environment;
     private final GatewayConfig config;
     private final NetworkDirectory directory;
@@ -331,19 +334,20 @@ public final class GatewayNode implements Node {
             return;
         }
         components.payments.stopAdmission();
-        awaitDrained(environment.getMonotonicMillis() + MAX_DRAIN_MILLIS, onStopped);
+        components.homes.prepareStop();
+        awaitDrained(environment.getMonotonicMillis(), onStopped);
     }
 
-    /** Waits for the admitted payments, their receipts and a hand-over in progress. What remains at the deadline is left to the peers. */
-    private void awaitDrained(long deadlineMillis, Runnable onStopped) {
+    /** Waits for the admitted payments, their receipts and the hand-over. What remains after the timeouts is left to the peers. */
+    private void awaitDrained(long startMillis, Runnable onStopped) {
         Components running = getComponents();
-        boolean isDrained = running.admission.getInFlightCount() == 0
-                && !running.certificateOutbox.hasOwnEntries()
-                && !running.homes.isHandOverPending();
-        if (isDrained || environment.getMonotonicMillis() >= deadlineMillis) {
+        long elapsedMillis = environment.getMonotonicMillis() - startMillis;
+        boolean isDrained = running.admission.getInFlightCount() == 0 && !running.certificateOutbox.hasOwnEntries();
+        if ((isDrained || elapsedMillis >= MAX_DRAIN_MILLIS)
+                && (!running.homes.isHandOverPending() || elapsedMillis >= MAX_HAND_OVER_MILLIS)) {
             running.certificateOutbox.flushReleases(() -> running.paymentIds.flush(onStopped));
         } else {
-            environment.schedule(DRAIN_POLL_INTERVAL, () -> awaitDrained(deadlineMillis, onStopped));
+            environment.schedule(DRAIN_POLL_INTERVAL, () -> awaitDrained(startMillis, onStopped));
         }
     }
 

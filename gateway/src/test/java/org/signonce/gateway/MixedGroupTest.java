@@ -90,6 +90,19 @@ class MixedGroupTest {
     }
 
     @Test
+    void gatewayAwaitsNoHandOverFromAnOldPeer() {
+        startMixedGroup(_ -> {});
+        fixture.gatewayMachines.get(2).kill();
+        fixture.runBatches(2);
+
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("recovery_state", "recovered");
+        long startNanos = fixture.simulation.getNowNanos();
+        fixture.simulation.awaitCompletion(fixture.gateways[0]::stop);
+
+        assertThat(fixture.simulation.getNowNanos() - startNanos).isLessThan(100_000_000);
+    }
+
+    @Test
     void oldPeersRecordIsStoredOnlyIfItsIdsAreFree() {
         startMixedGroup(_ -> {});
         Payment second = payer.signAgain(first);

@@ -20,7 +20,8 @@ public final class GatewayRecovery {
         /** Ends when the homes of the payment IDs are known. That takes time only in a new network. */
         AWAITING_LAYOUT("waiting for the homes of the payment IDs: start all gateways of the acquirer"),
         /** The gateway accepts payments. Ends when it could take the place of either peer. */
-        JOINING_GROUP("waiting until the other gateways decide payment IDs with this one"),
+        JOINING_GROUP(
+                "waiting until both other gateways decide payment IDs with this one, or one has made a hand-over"),
         RECOVERED("");
 
         private final String description;

@@ -4,6 +4,7 @@ import static org.signonce.gateway.replication.MemberStatus.NO_HOLDER;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.replication.HomeMethods.CopyPurpose;
 import org.signonce.gateway.replication.HomeMethods.CopyReply;
@@ -55,6 +56,7 @@ final class HomeReplica {
     /** Grows with each promise, so that the release of an earlier one has no effect. */
     private long bindingNumber;
 
+    private boolean isStopping;
     private int decidedSeal;
     private long lastPollMillis;
     private long runningMillisAtLastPoll;
@@ -73,6 +75,9 @@ final class HomeReplica {
         long missingFromMillis = Long.MIN_VALUE;
         boolean hasCallFailed;
 
+        /** Whether {@code hasCallFailed} and {@code lastReply} are from a call that began before {@link HomeReplica#prepareStop}. */
+        boolean isResultStale;
+
         @Nullable
         CopyReply lastReply;
 
@@ -87,6 +92,25 @@ final class HomeReplica {
         boolean isMissing() {
             long extraMillis = hasCallFailed ? 0 : SILENCE_MILLIS - SILENCE_AFTER_FAILURE_MILLIS;
             return getRunningMillis() - extraMillis > missingFromMillis;
+        }
+
+        boolean mayBeRunning() {
+            return !isMissing() && (isResultStale || !hasCallFailed);
+        }
+
+        boolean isResponding() {
+            return mayBeRunning() && !isResultStale && lastReply != null;
+        }
+
+        /** Returns whether the peer holds this member's promise. */
+        boolean holdsOwnPromise() {
+            return lastReply != null && lastReply.holdsPromise();
+        }
+
+        boolean isBoundToOtherPeer() {
+            return lastReply != null
+                    && lastReply.status().holder() != NO_HOLDER
+                    && lastReply.status().holder() != membership.ownIndex();
         }
 
         boolean isOtherPeerMissing() {
@@ -135,25 +159,40 @@ final class HomeReplica {
         decidedSeal = Math.max(decidedSeal, seal);
     }
 
-    /** Returns whether a running peer is still bound to the other one, so that the group would stop if that one did. */
-    boolean isPeerBoundElsewhere() {
+    /**
+     * Returns whether any peer that runs could restart now. With both peers running, this member must be able to decide with either. With
+     * one missing, the hand-over must be complete in both directions, because this process holds no promise that its predecessor held.
+     *
+     * @param runsOldRelease tests a member index; such a peer makes no hand-over
+     */
+    boolean canReplacePeer(IntPredicate runsOldRelease) {
+        if (peers.stream().allMatch(Peer::isResponding)) {
+            return holder == NO_HOLDER && peers.stream().noneMatch(Peer::isBoundToOtherPeer);
+        }
         return peers.stream()
-                .anyMatch(peer -> !peer.isMissing()
-                        && peer.lastReply != null
-                        && peer.lastReply.status().holder() != NO_HOLDER
-                        && peer.lastReply.status().holder() != membership.ownIndex());
+                .filter(peer -> peer.isResponding() && peer.isOtherPeerMissing())
+                .anyMatch(peer -> runsOldRelease.test(peer.member) || (peer.hasPromised && peer.holdsOwnPromise()));
     }
 
-    /** Returns whether one peer is down and the other does not hold this member's promise yet, so that a restart would stop the group. */
-    boolean isHandOverPending() {
+    /** Polls both peers again, because an earlier reply may be from a process that has since stopped or been paused. */
+    void prepareStop() {
+        isStopping = true;
+        peers.forEach(peer -> peer.isResultStale = true);
+        peers.forEach(this::pollPeer);
+    }
+
+    /**
+     * Returns whether this member is not yet known to be able to restart, although a peer may still make that possible. It can restart if
+     * both peers respond, or one that holds its promise.
+     *
+     * @param runsOldRelease tests a member index; such a peer makes no hand-over
+     */
+    boolean isHandOverPending(IntPredicate runsOldRelease) {
+        boolean canRestart = peers.stream().allMatch(Peer::isResponding)
+                || peers.stream().anyMatch(peer -> peer.isResponding() && peer.holdsOwnPromise());
         return isReady()
-                && peers.stream().anyMatch(peer -> peer.hasCallFailed || peer.isMissing())
-                && peers.stream()
-                        .anyMatch(peer -> !peer.hasCallFailed
-                                && !peer.isMissing()
-                                && peer.lastReply != null
-                                && peer.lastReply.status().isReady()
-                                && !peer.lastReply.holdsPromise());
+                && !canRestart
+                && peers.stream().anyMatch(peer -> peer.mayBeRunning() && !runsOldRelease.test(peer.member));
     }
 
     /** Serves from memory in every state, because all members may have restarted, and an unsynced entry may still be decided. */
@@ -215,10 +254,12 @@ final class HomeReplica {
         CopyPurpose purpose = selectPurpose(peer);
         long sentBindingNumber = bindingNumber;
         long sentCancellationCount = peer.cancellationCount;
+        boolean wasStopping = isStopping;
         CopyRequest request = new CopyRequest(purpose, membership.ownIndex(), store.getCursor(peer.member));
         transport.requestCopy(membership.members().get(peer.member), request, result -> {
             peer.isCallInFlight = false;
             peer.hasCallFailed = result instanceof CallResult.Failure;
+            peer.isResultStale = isStopping && !wasStopping;
             if (result instanceof CallResult.Success<CopyReply>(CopyReply reply)) {
                 peer.recordContact();
                 peer.lastReply = reply;
@@ -230,6 +271,9 @@ final class HomeReplica {
                 if (purpose == CopyPurpose.RELEASE && bindingNumber == sentBindingNumber) {
                     holder = NO_HOLDER;
                 }
+            }
+            if (peer.isResultStale) {
+                pollPeer(peer);
             }
         });
     }

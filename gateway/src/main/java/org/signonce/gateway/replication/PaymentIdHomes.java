@@ -82,12 +82,17 @@ public final class PaymentIdHomes {
     /** Returns whether this member can take the place of a peer that stops now. */
     public boolean canReplacePeer() {
         boolean isHome = store.getSeal() == 0 || groups.getOwnIndex() < store.getSeal();
-        return (!isHome || store.getLayout() == store.getSeal()) && !replica.isPeerBoundElsewhere();
+        return (!isHome || store.getLayout() == store.getSeal()) && replica.canReplacePeer(this::runsOldRelease);
     }
 
-    /** Returns whether a restart now would need a peer that is down, although a hand-over is about to make it unnecessary. */
+    /** Makes {@link #isHandOverPending} ignore the replies to all earlier calls. */
+    public void prepareStop() {
+        replica.prepareStop();
+    }
+
+    /** Returns whether a restart now might need a peer that is down, although a reply or a hand-over may soon rule that out. */
     public boolean isHandOverPending() {
-        return replica.isHandOverPending();
+        return replica.isHandOverPending(this::runsOldRelease);
     }
 
     /** Returns why this gateway cannot take part in decisions although it has recovered, or null. */
@@ -114,6 +119,10 @@ public final class PaymentIdHomes {
     /** Serves {@link HomeMethods#AGREE} for a request that has arrived in another form. */
     public void agreeOnEntries(AgreementRequest request, Consumer<CallResult<PaymentIdEntries>> callback) {
         member.agreeOnEntries(request, callback);
+    }
+
+    private boolean runsOldRelease(int memberIndex) {
+        return monitor.isOld(groups.getMembership().members().get(memberIndex));
     }
 
     private GatewayStatus getStatus() {
