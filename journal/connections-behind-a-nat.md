@@ -57,3 +57,9 @@ progress for 120 s is aborted only when another query needs its slot. `TCP_NOTSE
 With the NAT's timeout at 240 s, both terminals accept 24 of 24 taps after 250 idle seconds. With a timeout of 3 s, which defeats the
 keepalive, they also accept 24 of 24, whether the NAT drops or resets. With every connection of a two-group network forgotten after 2 s, also
 those between servers, a Java terminal's taps at intervals of 5 s succeed in 8 of 8 cases for either behavior.
+
+## A replacement that was discarded for good
+
+On a busy machine, a call in `IdleConnectionTest` once waited for its whole timeout. The cause was read, not reproduced. The test's NAT drops only the client's packets, so the server retransmits its last
+reply, and the kernel counts each copy as an acknowledgment. If one arrives during the replacement's handshake, the old socket looks alive, the new one is discarded, and replacements pause for 30 s.
+Now only input or a complete acknowledgment starts that pause.

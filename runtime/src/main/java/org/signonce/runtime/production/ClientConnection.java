@@ -227,7 +227,10 @@ final class ClientConnection {
         if (link != null) {
             if (!link.silenceDetector().isSilent()) {
                 socket.discard();
-                pauseReplacements();
+                // A server's retransmissions also look like partial acknowledgments, although nothing reaches it.
+                if (!link.silenceDetector().isAwaitingAcknowledgment()) {
+                    pauseReplacements();
+                }
                 return;
             }
             link.socket().discard();

@@ -59,6 +59,10 @@ final class SilenceDetector {
         return state == State.SILENT;
     }
 
+    boolean isAwaitingAcknowledgment() {
+        return state != State.IDLE;
+    }
+
     private void applyAcknowledgments() {
         if (state == State.IDLE) {
             return;
