@@ -25,6 +25,8 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.ReversalRequest;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.SigningKey;
@@ -268,6 +270,17 @@ final class Shop {
                 testbed.directory.gatewayGroups().getFirst().members().getFirst(),
                 List.of(PaymentRequest.ofTerminal(
                         credential, payment, payment.spend().amount(), (int) TAP_TIMEOUT.toMillis())),
+                (_, outcome) -> callback.accept(outcome)));
+    }
+
+    SettlementOutcome reverseAtGateway(Payment payment) {
+        GatewayClient client = new GatewayClient(simulation
+                .addClientMachine("client-" + simulation.getMachines().size())
+                .boot());
+        return simulation.await(callback -> client.reversePayments(
+                testbed.directory.gatewayGroups().getFirst().members().getFirst(),
+                List.of(new ReversalRequest(credential, payment)),
+                Duration.ofSeconds(5),
                 (_, outcome) -> callback.accept(outcome)));
     }
 

@@ -55,6 +55,9 @@ class WalletInvoiceTest {
                 shop.await(restored.wallet.pay(new Invoice(paid.payee().key(), 280, paid.paymentId())));
 
         assertThat(shop.submitToGateway(repeated).refusal()).isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        // The guarantors vote while the home decides, so the coins return through the reversal that every refusal
+        // requires.
+        shop.reverseAtGateway(repeated);
         assertThat(restored.synchronizeRepeatedly(15, 99_720).spendable()).isEqualTo(99_720);
         assertThat(shop.getMerchantBalance()).isEqualTo(280);
     }
