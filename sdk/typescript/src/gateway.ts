@@ -179,6 +179,9 @@ export function parseCredential(apiKey: string): Credential {
   return credential;
 }
 
+/** Up to this share of the least hedge delay, a latency does not postpone the hedge. */
+const USUAL_SHARE_OF_HEDGE_DELAY = 0.8;
+
 export type GatewayOptions = {
   /** The organization whose gateways to use. A terminal needs it if the network has several. A wallet's default is the first. */
   acquirer?: string;
@@ -230,6 +233,17 @@ export class GatewayClient {
       );
     }
     return false;
+  }
+
+  /**
+   * The hedge needs the rest of the deadline, so it starts at the least delay if payments usually end before that.
+   * Otherwise twice the last latency suits distant sites, and suspends hedging in an overload.
+   */
+  #computeHedgeDelayMillis(minHedgeDelayMillis: number): number {
+    const endsBeforeHedge = this.#lastLatencyMillis <= USUAL_SHARE_OF_HEDGE_DELAY * minHedgeDelayMillis;
+    return endsBeforeHedge && !this.#throttle.needsAdvice
+      ? minHedgeDelayMillis
+      : Math.max(minHedgeDelayMillis, 2 * this.#lastLatencyMillis);
   }
 
   /**
@@ -309,8 +323,7 @@ export class GatewayClient {
       if (this.#isLatencyFromOverload && !this.#throttle.needsAdvice) this.#lastLatencyMillis = 0;
       timers.push(
         setTimeout(finishAtDeadline, deadline.remainingMillis),
-        // Twice the last latency suits a local network and distant sites alike, and suspends hedging in an overload.
-        setTimeout(startHedge, Math.max(minHedgeDelayMillis, 2 * this.#lastLatencyMillis)),
+        setTimeout(startHedge, this.#computeHedgeDelayMillis(minHedgeDelayMillis)),
       );
       startAttempt();
     }).finally(() => {

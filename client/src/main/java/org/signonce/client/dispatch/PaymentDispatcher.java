@@ -29,6 +29,9 @@ public final class PaymentDispatcher {
     /** A reply this long after the deadline decides nothing, but still carries advice and shows that the gateway is alive. */
     private static final long LATE_REPLY_MILLIS = 1_000;
 
+    /** Up to this share of the least hedge delay, a latency does not postpone the hedge. See journal/hedge-within-the-deadline.md. */
+    private static final double USUAL_SHARE_OF_HEDGE_DELAY = 0.8;
+
     private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(600);
     private static final int RENEWALS_PER_TAP = 4;
 
@@ -163,12 +166,18 @@ public final class PaymentDispatcher {
         }
     }
 
-    /** Twice the last latency suits a local network and distant sites alike, and suspends hedging in an overload. */
+    /**
+     * The hedge needs the rest of the deadline, so it starts at the least delay if payments usually end before that. Otherwise
+     * twice the last latency suits distant sites, and suspends hedging in an overload.
+     */
     private long computeHedgeDelayMillis() {
         if (isLatencyFromOverload && !throttle.needsAdvice()) {
             lastLatencyMillis = 0;
         }
-        return Math.max(minHedgeDelayMillis, 2 * lastLatencyMillis);
+        boolean endsBeforeHedge = lastLatencyMillis <= USUAL_SHARE_OF_HEDGE_DELAY * minHedgeDelayMillis;
+        return endsBeforeHedge && !throttle.needsAdvice()
+                ? minHedgeDelayMillis
+                : Math.max(minHedgeDelayMillis, 2 * lastLatencyMillis);
     }
 
     private void recordLatency(Dispatch dispatch, PaymentOutcome outcome, long latencyMillis) {
