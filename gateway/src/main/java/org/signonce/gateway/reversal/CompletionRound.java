@@ -42,15 +42,20 @@ final class CompletionRound {
     private static final Duration RELEASE_DELAY = Duration.ofMillis(300);
 
     private final Context context;
-    private final CompletionWindow.Slot slot;
     private final Listener listener;
     private final List<RoundRequest> requests = new ArrayList<>();
+    private CompletionWindow.@Nullable Slot slot;
     private int answeredCount;
     private int undecidedCount;
     private long startMillis;
 
     /** What all rounds of one gateway share. {@code ledger} must make one attempt per call. */
-    record Context(Environment environment, Receiver receiver, LedgerClient ledger, ReleaseService releases) {}
+    record Context(
+            Environment environment,
+            Receiver receiver,
+            LedgerClient ledger,
+            ReleaseService releases,
+            CompletionWindow window) {}
 
     /** @param reversal null for a spend from the ledger's list, whose marks no caller needs */
     record Item(ReversedSpend reversed, @Nullable Reversal reversal) {
@@ -70,9 +75,8 @@ final class CompletionRound {
         void onVotesCollected(boolean hasQuorum);
     }
 
-    CompletionRound(Context context, CompletionWindow.Slot slot, Listener listener) {
+    CompletionRound(Context context, Listener listener) {
         this.context = context;
-        this.slot = slot;
         this.listener = listener;
     }
 
@@ -82,7 +86,6 @@ final class CompletionRound {
             if (result instanceof CallResult.Success<List<ReversalStatus>>(List<ReversalStatus> statuses)) {
                 fetchLocks(items, statuses);
             } else {
-                slot.release();
                 items.forEach(item -> failItem(item, ReturnObstacle.LEDGER));
             }
         });
@@ -131,9 +134,10 @@ final class CompletionRound {
 
     private void collectVotes() {
         if (requests.isEmpty()) {
-            slot.release();
             return;
         }
+        // The calls to the ledger take no slot, because they build no queue at the guarantors.
+        slot = context.window.acquireSlot(requests.getFirst().payment.spend().committeeId(), requests.size());
         startMillis = context.environment.getMonotonicMillis();
         undecidedCount = requests.size();
         List<ReversalProof> proofs =
@@ -154,7 +158,7 @@ final class CompletionRound {
     private void handleResults(List<CollectionResult<RoundRequest>> decided) {
         undecidedCount -= decided.size();
         if (undecidedCount == 0) {
-            slot.release();
+            getSlot().release();
             listener.onVotesCollected(answeredCount > 0);
         }
         List<CollectionResult.Certified<RoundRequest>> certified = new ArrayList<>();
@@ -178,7 +182,7 @@ final class CompletionRound {
             submitCertificates(certified);
         }
         if (!unproven.isEmpty()) {
-            new CompletionRound(context, slot, listener).start(unproven);
+            new CompletionRound(context, listener).start(unproven);
         }
     }
 
@@ -230,6 +234,10 @@ final class CompletionRound {
         });
     }
 
+    private CompletionWindow.Slot getSlot() {
+        return Objects.requireNonNull(slot, "the round has not asked for votes");
+    }
+
     private void failItem(Item item, ReturnObstacle obstacle) {
         listener.onObstacle(item, obstacle);
         listener.onFinished(item, obstacle.equals(ReturnObstacle.HELD));
@@ -272,10 +280,10 @@ final class CompletionRound {
                 item.reversal.recordMarks(nowMillis);
             }
             if (answeredCount++ == 0) {
-                slot.recordLatency(nowMillis - startMillis);
+                getSlot().recordLatency(nowMillis - startMillis);
             }
             if (answeredCount == requests.size()) {
-                slot.release();
+                getSlot().release();
             }
         }
     }

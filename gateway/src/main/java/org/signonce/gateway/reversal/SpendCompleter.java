@@ -48,10 +48,10 @@ final class SpendCompleter implements CompletionRound.Listener {
         this.share = share;
         this.environment = environment;
         LedgerClient ledger = dependencies.ledger();
-        roundContext =
-                new CompletionRound.Context(environment, dependencies.receiver(), ledger, dependencies.releases());
-        routing = ledger.getRouting();
         window = new CompletionWindow(environment, share);
+        roundContext = new CompletionRound.Context(
+                environment, dependencies.receiver(), ledger, dependencies.releases(), window);
+        routing = ledger.getRouting();
         pollers = IntStream.range(0, routing.getPartitionCount())
                 .mapToObj(partition -> new VoidedSpendPoller(environment, ledger, partition, this))
                 .toList();
@@ -187,10 +187,10 @@ final class SpendCompleter implements CompletionRound.Listener {
                         item -> new RoundKey(item.getSpend().committeeId(), routing.getSpendPartition(item.getSpend())),
                         LinkedHashMap::new,
                         Collectors.toList()));
-        itemsByRound.forEach((key, group) -> group.stream()
-                .gather(Gatherers.windowFixed(ReversalLimits.BATCH_SIZE))
-                .forEach(batch -> new CompletionRound(
-                                roundContext, window.acquireSlot(key.committeeId, batch.size()), this)
-                        .start(batch)));
+        itemsByRound
+                .values()
+                .forEach(group -> group.stream()
+                        .gather(Gatherers.windowFixed(ReversalLimits.BATCH_SIZE))
+                        .forEach(batch -> new CompletionRound(roundContext, this).start(batch)));
     }
 }
