@@ -27,6 +27,9 @@ final class ReversalSubmitter {
     /** Covers a round trip of 200 ms at the full rate, and lets batches pass one whose answer is lost. */
     private static final int MAX_BATCHES_IN_FLIGHT = 8;
 
+    /** This many batches take half of a request's timeout. */
+    private static final int MAX_QUEUED_BATCHES = 10;
+
     private final Environment environment;
     private final ReversalService.Dependencies dependencies;
     private final ReversalTable table;
@@ -204,7 +207,11 @@ final class ReversalSubmitter {
 
         private int computeNextBatchSize() {
             AdmissionControl admission = dependencies.admission();
-            int share = reservedShare.getCount();
+            // A request that times out is repeated after its terminal's backoff, which costs more than voiding its
+            // spend now.
+            int share = Math.max(
+                    reservedShare.getCount(),
+                    admission.isRecovering() ? 0 : itemsByReversal.size() / MAX_QUEUED_BATCHES);
             if (admission.isCongested()) {
                 return admission.isRecovering() ? share : Math.max(maxBatchSize / 2, share);
             }
