@@ -181,7 +181,7 @@ public final class GatewayNode implements Node {
                 homes.getDecider(),
                 recovery,
                 new RetryResolver(environment, ledger, homes.getDecider()));
-        ReservedShare returnShare = new ReservedShare(environment, admission);
+        ReservedShare returnShare = new ReservedShare(admission);
         ReleaseService releases = new ReleaseService(environment, receiver, ledger, admission, returnShare);
         ReversalService reversalService = new ReversalService(
                 environment,

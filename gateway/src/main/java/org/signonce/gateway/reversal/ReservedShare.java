@@ -1,11 +1,10 @@
 package org.signonce.gateway.reversal;
 
 import org.signonce.gateway.payment.AdmissionControl;
-import org.signonce.runtime.Environment;
 
 /**
  * How many reversals each stage of a gateway may work on at once, however short of capacity payments are. The share is small in a burst,
- * whose backlog the spare capacity afterwards clears. Once a backlog threatens the deadline for returns, it grows to a fixed maximum.
+ * whose backlog the spare capacity afterwards clears. It grows only for as long as the oldest waiting return threatens its deadline.
  */
 public final class ReservedShare {
     /** A congested gateway works on at least one reversal for this many payments. */
@@ -16,29 +15,21 @@ public final class ReservedShare {
 
     private static final int MIN_MAX_COUNT = 8;
 
-    /** After a backlog has lasted this long, the share doubles every {@link #DOUBLING_MILLIS}. */
-    private static final long BACKLOG_GRACE_MILLIS = 6_000;
+    /** Once a voided spend has been due for this long, the share doubles with every {@link #DOUBLING_MILLIS} of its age. */
+    private static final long BACKLOG_GRACE_MILLIS = 5_000;
 
     private static final long DOUBLING_MILLIS = 500;
 
-    /** A backlog that returns within this time continues the previous one, so that a lasting overload has only one grace period. */
-    private static final long BACKLOG_MEMORY_MILLIS = 2_000;
-
-    private final Environment environment;
     private final AdmissionControl admission;
-    private long backlogStartMillis;
-    private long backlogEndMillis = Long.MIN_VALUE;
+    private long backlogMillis;
 
-    public ReservedShare(Environment environment, AdmissionControl admission) {
-        this.environment = environment;
+    public ReservedShare(AdmissionControl admission) {
         this.admission = admission;
     }
 
-    /** Notes that a stage has more work than it may start. */
-    void recordBacklog() {
-        long nowMillis = environment.getMonotonicMillis();
-        backlogStartMillis = nowMillis < backlogEndMillis ? backlogStartMillis : nowMillis;
-        backlogEndMillis = nowMillis + BACKLOG_MEMORY_MILLIS;
+    /** Takes the largest {@link VoidedSpendPage#backlogMillis} of the ledger's partitions. */
+    void setBacklogMillis(long millis) {
+        backlogMillis = millis;
     }
 
     int getMinCount() {
@@ -60,7 +51,6 @@ public final class ReservedShare {
     }
 
     private long getOverdueMillis() {
-        long nowMillis = environment.getMonotonicMillis();
-        return nowMillis < backlogEndMillis ? nowMillis - backlogStartMillis - BACKLOG_GRACE_MILLIS : 0;
+        return backlogMillis - BACKLOG_GRACE_MILLIS;
     }
 }

@@ -237,9 +237,6 @@ final class ReversalSubmitter {
                 items.add(itemsByReversal.pollFirstEntry().getValue());
                 items.getLast().reversal.transitionTo(Reversal.State.SUBMITTING);
             }
-            if (!itemsByReversal.isEmpty()) {
-                reservedShare.recordBacklog();
-            }
             batchCount++;
             Runnable onAnswered = () -> {
                 batchCount--;

@@ -97,9 +97,10 @@ final class SpendCompleter implements CompletionRound.Listener {
     }
 
     void handlePage(VoidedSpendPage page) {
-        if (page.hasBacklog()) {
-            share.recordBacklog();
-        }
+        share.setBacklogMillis(pollers.stream()
+                .mapToLong(poller -> poller.getLastPage().backlogMillis())
+                .max()
+                .orElse(0));
         startRounds(page.spends().stream()
                 .map(spend -> new CompletionRound.Item(new ReversedSpend(spend, List.of()), null))
                 .toList());
@@ -174,9 +175,6 @@ final class SpendCompleter implements CompletionRound.Listener {
             items.add(new CompletionRound.Item(entry.getValue().reversed, entry.getKey()));
         }
         startRounds(items);
-        if (!queue.isEmpty() && reachesQuorum) {
-            share.recordBacklog();
-        }
         scheduleRounds(ReversalLimits.BATCH_INTERVAL);
     }
 

@@ -20,7 +20,7 @@ final class VoidedSpendPoller {
     private final int partition;
     private final SpendCompleter completer;
     private final List<VoidedSpendQuery.Failure> failures = new ArrayList<>();
-    private VoidedSpendPage lastPage = new VoidedSpendPage(List.of(), 0, false, false);
+    private VoidedSpendPage lastPage = new VoidedSpendPage(List.of(), 0, 0, false);
 
     VoidedSpendPoller(Environment environment, LedgerClient ledger, int partition, SpendCompleter completer) {
         this.environment = environment;
@@ -44,13 +44,17 @@ final class VoidedSpendPoller {
     void pollPeriodically() {
         VoidedSpendQuery query = completer.createQuery(lastPage.hasBacklog(), failures);
         failures.clear();
+        long startMillis = environment.getMonotonicMillis();
         ledger.takeVoidedSpends(partition, query, result -> {
             lastPage = result instanceof CallResult.Success<VoidedSpendPage>(VoidedSpendPage page)
                     ? page
-                    : new VoidedSpendPage(List.of(), lastPage.listedCount(), false, false);
+                    : new VoidedSpendPage(List.of(), lastPage.listedCount(), 0, false);
             completer.handlePage(lastPage);
-            environment.schedule(
-                    lastPage.hasBacklog() ? ReversalLimits.BATCH_INTERVAL : POLL_INTERVAL, this::pollPeriodically);
+            // In a backlog, a slow ledger must not lower the rate of returns.
+            Duration delay = lastPage.hasBacklog()
+                    ? ReversalLimits.BATCH_INTERVAL.minusMillis(environment.getMonotonicMillis() - startMillis)
+                    : POLL_INTERVAL;
+            environment.schedule(delay.isNegative() ? Duration.ZERO : delay, this::pollPeriodically);
         });
     }
 }

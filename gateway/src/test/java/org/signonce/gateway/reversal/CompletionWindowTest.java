@@ -17,7 +17,7 @@ class CompletionWindowTest {
                 .addClientMachine("gateway")
                 .boot();
         var window = new CompletionWindow(
-                environment, new ReservedShare(environment, new AdmissionControl(environment, GatewayConfig.DEFAULTS)));
+                environment, new ReservedShare(new AdmissionControl(environment, GatewayConfig.DEFAULTS)));
 
         for (int round = 0; round < 20; round++) {
             CompletionWindow.Slot slot = window.acquireSlot(0, window.getFreeCount(false));

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.state.VoidedSpends;
 import org.signonce.protocol.PartitionKey;
@@ -38,6 +39,11 @@ final class ReturnSchedule {
     /** How long a probe waits for the gateway whose last one is oldest. It exceeds the time between two queries of a gateway. */
     private static final long TURN_MILLIS = 250;
 
+    /** While a spend has been due for this long, only one in {@link #PICKS_PER_TURN} goes by turns, and the others by age. */
+    static final long OVERDUE_MILLIS = 2_000;
+
+    static final int PICKS_PER_TURN = 4;
+
     /** Bounds the work of one query. The lanes take turns. */
     private static final int MAX_VISITED_LANES = 256;
 
@@ -55,6 +61,11 @@ final class ReturnSchedule {
 
         /** How many spends it hands out without probing. */
         int openCount;
+
+        /** When a query first found it open. */
+        long openedMillis;
+
+        boolean wasOpen;
 
         Lane(LaneKey key) {
             this.key = key;
@@ -86,6 +97,7 @@ final class ReturnSchedule {
         @Nullable
         Lane lane;
 
+        /** Also the time since which a due spend has been due. */
         long leaseEndMillis;
 
         Item(VoidedSpends.Entry entry) {
@@ -100,12 +112,14 @@ final class ReturnSchedule {
 
     private final SequencedSet<Item> leases = new LinkedHashSet<>();
     private final TurnQueue dueSpends = new TurnQueue();
+    private final SequencedSet<Item> dueByAge = new LinkedHashSet<>();
 
     /** In the order of their turns. */
     private final SequencedMap<LaneKey, Lane> lanesByKey = new LinkedHashMap<>();
 
     private int heldCount;
-    private boolean hasBacklog;
+    private long overduePickCount;
+    private long backlogMillis;
 
     int getSize() {
         return itemsBySpendId.size();
@@ -116,9 +130,9 @@ final class ReturnSchedule {
         return itemsBySpendId.size() - heldCount;
     }
 
-    /** Returns whether the last query has left due spends behind. Spends that an operator has refused do not count. */
-    boolean hasBacklog() {
-        return hasBacklog;
+    /** Returns {@link VoidedSpendPage#backlogMillis} as of the last query. */
+    long getBacklogMillis() {
+        return backlogMillis;
     }
 
     /** Adds a spend that a gateway has just voided. */
@@ -129,9 +143,11 @@ final class ReturnSchedule {
         firstLeases.add(item);
     }
 
-    void addDue(VoidedSpends.Entry entry) {
-        itemsBySpendId.put(entry.spendId(), new Item(entry));
-        dueSpends.addEntry(entry, /* isNext= */ false);
+    void addDue(VoidedSpends.Entry entry, long nowMillis) {
+        Item item = new Item(entry);
+        item.leaseEndMillis = nowMillis;
+        itemsBySpendId.put(entry.spendId(), item);
+        makeDue(item);
     }
 
     /** Removes a spend whose coins are consumed, which shows that its obstacle may be gone. */
@@ -172,6 +188,8 @@ final class ReturnSchedule {
         SequencedSet<Hash> spendIds = new LinkedHashSet<>();
         ArrayDeque<Lane> openLanes = new ArrayDeque<>();
         for (Lane lane : lanesByKey.values().stream().limit(MAX_VISITED_LANES).toList()) {
+            lane.openedMillis = lane.wasOpen ? lane.openedMillis : nowMillis;
+            lane.wasOpen = lane.isOpen();
             if (lane.isOpen() && takesLease) {
                 openLanes.add(lane);
             } else if (lane.queue.getSize() == 0 || !lane.isProbeDue(connectionId, nowMillis)) {
@@ -187,20 +205,28 @@ final class ReturnSchedule {
         }
         while (takesLease && spendIds.size() < maxCount && (dueSpends.getSize() > 0 || !openLanes.isEmpty())) {
             if (dueSpends.getSize() > 0) {
-                spendIds.add(leaseNext(dueSpends, nowMillis));
+                spendIds.add(leaseSpend(removeNextDue(nowMillis), nowMillis));
             }
             if (spendIds.size() < maxCount && !openLanes.isEmpty()) {
                 Lane lane = openLanes.removeFirst();
                 lane.openCount--;
-                spendIds.add(leaseNext(lane.queue, nowMillis));
+                spendIds.add(leaseSpend(lane.queue.removeNext(), nowMillis));
                 lanesByKey.putLast(lane.key, lane);
                 if (lane.isOpen()) {
                     openLanes.addLast(lane);
                 }
             }
         }
-        hasBacklog = takesLease
-                && (dueSpends.getSize() > 0 || openLanes.stream().anyMatch(lane -> !lane.key.obstacle.isRefusal()));
+        LongStream dueTimes = LongStream.concat(
+                dueByAge.stream().limit(1).mapToLong(item -> item.leaseEndMillis),
+                openLanes.stream()
+                        .filter(lane -> !lane.key.obstacle.isRefusal())
+                        .mapToLong(lane -> lane.openedMillis));
+        backlogMillis = takesLease
+                ? dueTimes.map(dueMillis -> Math.max(1, nowMillis - dueMillis))
+                        .max()
+                        .orElse(0)
+                : 0;
         return List.copyOf(spendIds);
     }
 
@@ -208,11 +234,27 @@ final class ReturnSchedule {
         return item.lane != null && item.lane.key.obstacle.equals(ReturnObstacle.HELD);
     }
 
-    private Hash leaseNext(TurnQueue queue, long nowMillis) {
-        Item item = Objects.requireNonNull(itemsBySpendId.get(queue.removeNext()));
+    /** Turns alone would leave the whole delay of a backlog to the busiest merchants. */
+    private Hash removeNextDue(long nowMillis) {
+        Item oldest = dueByAge.getFirst();
+        if (nowMillis - oldest.leaseEndMillis >= OVERDUE_MILLIS && ++overduePickCount % PICKS_PER_TURN != 0) {
+            dueSpends.removeEntry(oldest.entry);
+            return oldest.entry.spendId();
+        }
+        return dueSpends.removeNext();
+    }
+
+    private Hash leaseSpend(Hash spendId, long nowMillis) {
+        Item item = Objects.requireNonNull(itemsBySpendId.get(spendId));
+        dueByAge.remove(item);
         item.leaseEndMillis = nowMillis + LEASE_MILLIS;
         leases.add(item);
-        return item.entry.spendId();
+        return spendId;
+    }
+
+    private void makeDue(Item item) {
+        dueSpends.addEntry(item.entry, /* isNext= */ false);
+        dueByAge.add(item);
     }
 
     /** Returns the next spend of {@code queue}, which keeps it for a later turn. */
@@ -224,13 +266,14 @@ final class ReturnSchedule {
 
     private void expireLeases(SequencedSet<Item> leased, long nowMillis) {
         while (!leased.isEmpty() && leased.getFirst().leaseEndMillis <= nowMillis) {
-            dueSpends.addEntry(leased.removeFirst().entry, /* isNext= */ false);
+            makeDue(leased.removeFirst());
         }
     }
 
     private void detachItem(Item item, boolean opensLane) {
         if (!firstLeases.remove(item) && !leases.remove(item)) {
             dueSpends.removeEntry(item.entry);
+            dueByAge.remove(item);
         }
         Lane lane = item.lane;
         if (lane != null) {

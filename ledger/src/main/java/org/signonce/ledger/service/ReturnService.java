@@ -54,7 +54,7 @@ public final class ReturnService implements VoidedSpends.Listener {
     public void start() {
         getVoidedSpends()
                 .listEntries()
-                .forEach(entry -> getWork(entry.acquirerId()).schedule.addDue(entry));
+                .forEach(entry -> getWork(entry.acquirerId()).schedule.addDue(entry, environment.getMonotonicMillis()));
         getVoidedSpends().setListener(this);
     }
 
@@ -110,7 +110,7 @@ public final class ReturnService implements VoidedSpends.Listener {
         }
         long nowMillis = environment.getMonotonicMillis();
         List<Hash> spendIds = work.schedule.takeSpends(connectionId, query.maxCount(), query.takesLease(), nowMillis);
-        boolean hasBacklog = work.schedule.hasBacklog();
+        long backlogMillis = work.schedule.getBacklogMillis();
         partition.compute(
                 partition.createReadSet(),
                 () -> {
@@ -126,7 +126,7 @@ public final class ReturnService implements VoidedSpends.Listener {
                     return new VoidedSpendPage(
                             spends,
                             work.schedule.countUnheldSpends(),
-                            hasBacklog,
+                            backlogMillis,
                             nowMillis < work.congestedUntilMillis);
                 },
                 result -> partition.getLog().awaitCommitted(() -> result.sendTo(responder)));

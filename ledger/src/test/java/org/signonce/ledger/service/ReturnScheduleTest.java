@@ -43,7 +43,21 @@ class ReturnScheduleTest {
         Hash otherMerchant = addSpends(keys.createKey().getPublicKey(), 1, 1).getFirst();
 
         assertThat(schedule.takeSpends(1, 3, true, 0)).contains(otherOwner, otherMerchant);
-        assertThat(schedule.hasBacklog()).isTrue();
+        assertThat(schedule.getBacklogMillis()).isPositive();
+    }
+
+    @Test
+    void overdueSpendsGoFirstAndStillLeaveTurnsToOthers() {
+        List<Hash> oldest = addSpends(merchant, 1, 1_000);
+        List<Hash> others = Stream.generate(
+                        () -> addSpends(keys.createKey().getPublicKey(), 1, 1).getFirst())
+                .limit(1_000)
+                .toList();
+
+        List<Hash> taken = takeSpends(1, ReturnSchedule.OVERDUE_MILLIS);
+
+        assertThat(taken).containsAll(oldest.subList(0, 75)).containsAll(others.subList(0, 24));
+        assertThat(schedule.getBacklogMillis()).isEqualTo(ReturnSchedule.OVERDUE_MILLIS);
     }
 
     @Test
@@ -108,7 +122,7 @@ class ReturnScheduleTest {
         List<VoidedSpends.Entry> entries = Stream.generate(() -> createEntry(payee, ownerKeyHash))
                 .limit(spendCount)
                 .toList();
-        entries.forEach(schedule::addDue);
+        entries.forEach(entry -> schedule.addDue(entry, 0));
         return entries.stream().map(VoidedSpends.Entry::spendId).toList();
     }
 

@@ -201,7 +201,7 @@ class RuleMutationTest {
         rewriteResponses(
                 testbed,
                 ReturnMethods.TAKE_VOIDED_SPENDS,
-                page -> returned.isEmpty() ? page : new VoidedSpendPage(List.of(returned.getFirst()), 1, false, false));
+                page -> returned.isEmpty() ? page : new VoidedSpendPage(List.of(returned.getFirst()), 1, 0, false));
     }
 
     private static void ignoreNamedTap(Testbed testbed) {
