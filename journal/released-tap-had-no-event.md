@@ -27,3 +27,7 @@ that those coins were released. It learns nothing about the spends that caused t
 **What cannot hold.** A real tap that no statement names reaches the ledger as the same operation and the same statements, and must get its event. Telling them apart needs a new operation with the owner's signature, which was not built.
 
 **Test.** `LedgerReleaseTest.reversalOfASpendThatItsOwnerHasNotSignedRevealsNoRelease`, expected to fail.
+
+## Both are fixed in 0.5.0
+
+A reversal now carries the owner's signature, and [a list](returns-through-any-gateway.md) replaces the search. Both tests pass.

@@ -4,6 +4,6 @@
 
 **Cause.** Only the answering group stores the completion, and the terminal stops repeating after `voided`.
 
-**Still open.** No fix was tried. Another group would need a stored copy before the answer, which a group that must work alone cannot wait for, or the ledger would have to keep the owner's signature.
+**Fix.** In 0.5.0 the ledger keeps the owner's signature, and [any gateway returns the tap](returns-through-any-gateway.md).
 
-**Test.** `AcceptedRetryTest.voidedTapReturnsWhileTheGroupThatReversedItIsDown`, expected to fail. `FailedTapTest` also shows that a wallet which is online has the coins released through the other group.
+**Test.** `AnyGatewayReturnTest`, `AcceptedRetryTest.voidedTapReturnsWhileTheGroupThatReversedItIsDown` and `FailedTapTest`.
