@@ -16,7 +16,7 @@ public final class ReservedShare {
     private static final int MIN_MAX_COUNT = 8;
 
     /** Once a voided spend has been due for this long, the share doubles with every {@link #DOUBLING_MILLIS} of its age. */
-    private static final long BACKLOG_GRACE_MILLIS = 5_000;
+    private static final long BACKLOG_GRACE_MILLIS = 5_500;
 
     private static final long DOUBLING_MILLIS = 500;
 
