@@ -37,7 +37,7 @@ export function checkRecord(events) {
   for (const refund of refunds) requireEqual("refund_funded", refund.spendId, refund.answer, "refunded");
 
   for (const { lockId, amount, releasedAmount, answers } of selectEvents(events, "split")) {
-    requireEqual("split_is_released", lockId, `${answers} ${releasedAmount}`, `conflict,conflict ${amount}`);
+    requireEqual("split_is_released", lockId, `${answers} ${releasedAmount}`, `pending:conflict,pending:conflict ${amount}`);
   }
 
   const inputs = acceptedTaps.flatMap((tap) => tap.inputs ?? []);
@@ -136,7 +136,7 @@ const CORRUPTIONS = {
     shopper.balance.waitingRanges.push({ range: { lockId: "00", offset: 0, amount: 1 } });
   },
   no_range_waits: (events) => CORRUPTIONS.only_overlap_waits(events),
-  split_is_released: (events) => events.push({ type: "split", lockId: "00", amount: 2, releasedAmount: 1, answers: "conflict,conflict" }),
+  split_is_released: (events) => events.push({ type: "split", lockId: "00", amount: 2, releasedAmount: 1, answers: "pending:conflict,pending:conflict" }),
   every_coin_shown: (events) => findEvent(events, "snapshot").shoppers[0].balance.unsettled++,
   shopper_can_use_funds: (events) => findEvent(events, "snapshot").shoppers[0].balance.spendable--,
 };

@@ -88,8 +88,13 @@ async function forceSplit(devices, merchant) {
   await Promise.all([[0, 1, 2, 3], [4, 5, 6]].map((operatorIndexes, index) => requestVotes(cluster, transport, requests[index], operatorIndexes)));
   const taps = [];
   for (const request of requests) {
-    const { body } = await cluster.callApiUntilFinal(merchant.terminalApiKey, "/v1/payments", request);
-    const fields = { amount: request.amount, isAccepted: body.status === "accepted", answer: body.error?.code };
+    // Fewer than k operators name the other spend, so no repetition makes the refusal final.
+    let body;
+    await waitUntil(async () => {
+      ({ body } = await cluster.callApi(drawInteger(6), merchant.terminalApiKey, "/v1/payments", request));
+      return !body.error?.retryable || body.error.reason !== undefined;
+    }, 90_000);
+    const fields = { amount: request.amount, isAccepted: body.status === "accepted", answer: `${body.error?.code}:${body.error?.reason}` };
     taps.push(recordTap("http", merchant, cluster.decodePayment(request.payment), fields));
   }
   await Promise.all(requests.map((request, index) => reverseTap(merchant, request, taps[index].spendId)));
