@@ -60,6 +60,9 @@ A single spend can still be the shopper's own while the tap's is in an outbox, s
 The ledger's log already says whether a gateway submitted a certificate, so `find_gateway_spends` decides in that case. Showing only such spends was rejected: a shopper can submit the
 certificate of an accepted tap first, and the merchant could then not refund it by its ID.
 
+At first a reversed spend was also shown without the home. A review restored the test that this had replaced: with the home's majority paused, the lookup showed the voided spend of an ID
+whose second spend was accepted and still in an outbox. The two cases look the same from the ledger, so a voided spend now waits for its home.
+
 Both terminals took `FAILED_PRECONDITION` for no answer when they looked for a successor of an undecided tap, and would have repeated that lookup for ever. It now counts as found.
 
 ## Not fixed

@@ -2,7 +2,6 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Map;
@@ -80,11 +79,7 @@ class TapLookupTest {
         fixture.runBatches(1);
         fixture.gatewayMachines.subList(0, 2).forEach(SimulatedMachine::pause);
 
-        CallResult<Spend> result = findTap(2, voided);
-
-        expectFailure(
-                "without its home, a payment ID shows a voided spend although another is accepted and unsettled",
-                () -> assertFailure(result, ErrorCode.UNAVAILABLE));
+        assertFailure(findTap(2, voided), ErrorCode.UNAVAILABLE);
     }
 
     @Test
@@ -97,7 +92,7 @@ class TapLookupTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void acceptedOrVoidedTapIsFoundByTheLastRunningGateway(boolean isVoided) {
+    void lastRunningGatewayFindsAnAcceptedTapButNoVoidedOne(boolean isVoided) {
         if (isVoided) {
             reverseTap();
         } else {
@@ -105,7 +100,21 @@ class TapLookupTest {
         }
         killAllButFirstGateway();
 
-        assertThat(findTap(0).getOrThrow()).isEqualTo(tap.spend());
+        if (isVoided) {
+            assertFailure(findTap(0), ErrorCode.UNAVAILABLE);
+        } else {
+            assertThat(findTap(0).getOrThrow()).isEqualTo(tap.spend());
+        }
+    }
+
+    @Test
+    void voidedTapIsFoundWhileAGroupThatIsNotItsHomeIsDown() {
+        Payment voided = payer.signPaymentWithHome(0);
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, voided));
+        fixture.runBatches(2);
+        fixture.gatewayMachines.stream().skip(OTHER_GROUP).forEach(SimulatedMachine::kill);
+
+        assertThat(findTap(0, voided).getOrThrow()).isEqualTo(voided.spend());
     }
 
     @Test

@@ -82,11 +82,15 @@ final class TapFinder {
         });
     }
 
-    /** Without the home, only the merchant's reversal or a gateway's submission shows that a terminal has presented the spend. */
+    /** Without the home, only a certificate that a gateway has settled shows that no other spend of the ID is accepted. */
     private void checkOrigin(PaymentHistory payment, Consumer<CallResult<PaymentHistory>> callback) {
         Spend spend = payment.getSpend();
-        if (payment.isReversed()) {
-            callback.accept(new CallResult.Success<>(payment));
+        CallResult<PaymentHistory> unavailable = new CallResult.Failure<>(
+                ErrorCode.UNAVAILABLE,
+                "no gateway settled spend_id=%s, and the home of its payment_id has not answered; repeat the request, or name the spend_id"
+                        .formatted(spend.id()));
+        if (!payment.isCredited()) {
+            callback.accept(unavailable);
             return;
         }
         this.<Boolean>queueLookup(
@@ -94,13 +98,8 @@ final class TapFinder {
                 onResult -> ledger.checkSubmittedByGateway(spend, onResult),
                 CallResult.forwardFailure(
                         callback,
-                        isFromGateway -> callback.accept(
-                                isFromGateway
-                                        ? new CallResult.Success<>(payment)
-                                        : new CallResult.Failure<>(
-                                                ErrorCode.UNAVAILABLE,
-                                                "no gateway submitted spend_id=%s, and the home of its payment_id has not answered; repeat the request"
-                                                        .formatted(spend.id())))));
+                        isFromGateway ->
+                                callback.accept(isFromGateway ? new CallResult.Success<>(payment) : unavailable)));
     }
 
     private static CallResult<PaymentHistory> createNotFound() {

@@ -34,4 +34,11 @@ public record PaymentHistory(List<PaymentEvent> events) {
     public boolean isReversed() {
         return events.stream().anyMatch(event -> event.kind() == PaymentEvent.Kind.REVERSED);
     }
+
+    /** Returns whether a certificate has credited the payee or become its claim, whatever was paid back later. */
+    public boolean isCredited() {
+        return events.stream()
+                .anyMatch(event ->
+                        event.kind() == PaymentEvent.Kind.RECEIVED || event.kind() == PaymentEvent.Kind.CLAIMED);
+    }
 }
