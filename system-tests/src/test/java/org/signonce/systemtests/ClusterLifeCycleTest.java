@@ -40,7 +40,9 @@ class ClusterLifeCycleTest {
 
     @Test
     void nodesEndWithAKilledLauncherAndTheClusterResumesFromItsData() throws Exception {
-        Path topologyFile = Files.writeString(directory.resolve("topology.json"), TOPOLOGY);
+        // The alert rules also use a metric that only a ledger mirror exports.
+        String topology = TOPOLOGY.replace("\"ledger_mirrors\": false", "\"ledger_mirrors\": true");
+        Path topologyFile = Files.writeString(directory.resolve("topology.json"), topology);
         Process launcher = startCommand("cluster", "up", "--foreground", "--topology", topologyFile.toString());
         try {
             waitUntil(
@@ -56,9 +58,9 @@ class ClusterLifeCycleTest {
         waitUntil("every node has ended", () -> listStates().stream().allMatch("stopped"::equals));
 
         runCommand("cluster", "up", "--cluster", directory).requireSuccess();
-        assertThat(listStates()).hasSize(6).containsOnly("ready");
+        assertThat(listStates()).hasSize(7).containsOnly("ready");
         assertThat(getStatus().parseStdout().findValuesAsText("version"))
-                .hasSize(6)
+                .hasSize(7)
                 .containsOnly(ReleaseVersion.CURRENT);
         Deployment deployment = Deployment.load(directory);
         for (NodeSpec node : deployment.nodes()) {

@@ -16,7 +16,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 
 /** Gateways that restart one at a time, each as soon as the previous one is ready, do not need a third that is down or paused. */
-class RollingRestartTest {
+class HandOverRestartTest {
     private final GatewayFixture fixture = new GatewayFixture(173);
     private final GatewayFixture.Payer payer = fixture.createPayer();
     private final Payment first = payer.signPayment();
