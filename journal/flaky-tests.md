@@ -39,3 +39,8 @@ The test was wrong. It now keeps the same faults and checks, and stops the watch
 `VariantFaultsAuditTest` once got `reversal_not_final` after 4 s, for its first reversal at the second gateway group, on a host that was short of CPU time. **The cause is not proven.**
 That was also the only tap whose two key changes fell into different batches, but forcing this gave a final answer three times out of three.
 On six overloaded cores that gateway's first reversal took 1.6 s, and the others 0.7 s. The search found [one regression](pause-delayed-reversals.md) that could add 0.8 s.
+
+It recurred with the same symptom after the gateway's reversals had been rewritten, again while a dozen clusters were starting. On four cores that reversal took 2.4 to 2.7 s in three runs, and the later ones 0.7 s.
+Two of those figures were so close that a timeout of 2 s was the guess. A trace showed none: the request, the ledger's answer, the proof and the marks each took 0.3 to 0.6 s, because the other cases start their
+command-line JVMs at that moment. Turning the optimizing compiler off changed nothing. A cold, busy machine is therefore the likely cause, although no run reached 4 s. The case still requires the ledger's acceptance of the reversal within 4 s,
+which is what a replaced key could prevent, and then waits up to 15 s for the marks, as the other cases do.

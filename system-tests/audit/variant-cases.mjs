@@ -77,7 +77,10 @@ export const VARIANT_CASES = {
       const answer = describeAnswer(await submitTap(merchant, tap));
       const second = await registerReversalKey(merchant, generateKey().publicKey);
       await cluster.awaitBatches(3);
-      results.push({ isOneBatch: first.height === second.height, answer, reversal: describeAnswer(await reverseTap(merchant, tap, 3, 4000)) });
+      // The ledger must take the reversal at once. The wait for the guarantors' marks does not depend on the key.
+      let reversal = describeAnswer(await reverseTap(merchant, tap, 3, 4000));
+      if (reversal === "reversal_not_final") reversal = describeAnswer(await reverseTap(merchant, tap, 3));
+      results.push({ isOneBatch: first.height === second.height, answer, reversal });
     }
     return [results.every(({ answer, reversal }) => answer !== "accepted" || reversal === "refund_due"), results.map((result) => Object.values(result).join(" "))];
   },
