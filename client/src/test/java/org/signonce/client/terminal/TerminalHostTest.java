@@ -2,6 +2,7 @@ package org.signonce.client.terminal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -536,7 +537,9 @@ class TerminalHostTest {
         simulation.runUntil(() -> !gateways.submissions.isEmpty(), TIMEOUT);
         reopenSingle(directory);
         simulation.runFor(Duration.ofSeconds(30));
-        assertThat(gateways.reversals).isEmpty();
+        expectFailure(
+                "a tap that a crash left undecided is not reversed while lookups are unavailable",
+                () -> assertThat(gateways.reversals).isNotEmpty());
 
         gateways.lookupError = answer;
         simulation.runFor(Duration.ofSeconds(5));
