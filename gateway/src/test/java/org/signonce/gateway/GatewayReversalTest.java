@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** Reversals, the completion of reversed spends, refunds and status queries. */
+@Tag("slow")
 class GatewayReversalTest {
     private final GatewayFixture fixture = new GatewayFixture(21);
     private final Payer payer = fixture.createPayer();

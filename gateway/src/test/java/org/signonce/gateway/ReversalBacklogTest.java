@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,7 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** Repeated requests, bursts and reversals that cannot complete cause bounded work and delay no other reversal. */
+@Tag("slow")
 class ReversalBacklogTest {
     private final GatewayFixture fixture = new GatewayFixture(151);
     private final Payer payer = fixture.createPayer();

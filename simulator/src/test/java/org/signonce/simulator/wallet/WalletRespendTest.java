@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +27,7 @@ import org.signonce.runtime.simulated.Message;
 import org.signonce.simulator.network.NetworkScenario;
 
 /** Funds that arrive pay at once, in simulated time, with two committees and 20 batches to a confirmation. */
+@Tag("slow")
 class WalletRespendTest {
     private static final Duration RESPEND_LIMIT = Duration.ofSeconds(2);
 
