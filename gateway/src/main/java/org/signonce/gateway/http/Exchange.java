@@ -27,6 +27,8 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Date;
 import org.jspecify.annotations.Nullable;
+import org.signonce.gateway.payment.PaymentOrigin;
+import org.signonce.gateway.payment.PaymentTimeline;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.production.NettyChannels;
@@ -34,6 +36,9 @@ import org.signonce.runtime.production.NettyChannels;
 /** Sends the response to one request: either whole, or as a stream. Writes to a closed connection are discarded. */
 final class Exchange {
     static final String ADMIT_PERCENT_HEADER = "Signonce-Admit-Percent";
+
+    static final String REQUEST_ID_HEADER = "Request-Id";
+    static final String SERVER_TIMING_HEADER = "Server-Timing";
 
     /** Otherwise the kernel buffers megabytes, and completes no write until a slow client has read a third of them. */
     private static final int MAX_UNSENT_STREAM_BYTES = 128 << 10;
@@ -68,6 +73,7 @@ final class Exchange {
     private boolean isStreaming;
     private boolean isHead;
     private @Nullable String allowedMethods;
+    private @Nullable PaymentTimeline timeline;
     private HttpVersion requestVersion = HttpVersion.HTTP_1_1;
 
     Exchange(Channel channel, HttpConnection connection, long arrivalNanos, boolean keepsAlive) {
@@ -102,6 +108,11 @@ final class Exchange {
     /** Sets the share of its next taps that the response advises the terminal to take. */
     void setAdmitPercent(int admitPercent) {
         this.admitPercent = admitPercent;
+    }
+
+    /** Sets the stages that the response reports. For a batch, they are those of the last payment to end. */
+    void setTimeline(PaymentTimeline timeline) {
+        this.timeline = timeline;
     }
 
     void sendJson(Object body) {
@@ -170,7 +181,11 @@ final class Exchange {
         response.headers()
                 .set(HttpHeaderNames.DATE, formatDate(connection.getWallMillis() / 1000))
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-                .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set(REQUEST_ID_HEADER, PaymentOrigin.formatRequestId(getConnectionId(), arrivalNanos));
+        if (timeline != null) {
+            response.headers().set(SERVER_TIMING_HEADER, timeline.formatServerTiming());
+        }
         if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }

@@ -12,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.signonce.gateway.payment.PaymentListener;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.gateway.payment.PaymentService;
+import org.signonce.gateway.payment.PaymentTimeline;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
@@ -189,11 +191,19 @@ final class SubmissionHandlers {
         payments.submitPayment(
                 new PaymentOrigin(exchange.getConnectionId(), exchange.getArrivalNanos(), followedPercent),
                 request,
-                outcome -> {
-                    exchange.setAdmitPercent(payments.getAdmitPercent());
-                    boolean isListening = exchange.isOpen();
-                    callback.accept(translateOutcome(request.payment().spend(), outcome));
-                    return isListening;
+                new PaymentListener() {
+                    @Override
+                    public void onTimeline(PaymentTimeline timeline) {
+                        exchange.setTimeline(timeline);
+                    }
+
+                    @Override
+                    public boolean onOutcome(PaymentOutcome outcome) {
+                        exchange.setAdmitPercent(payments.getAdmitPercent());
+                        boolean isListening = exchange.isOpen();
+                        callback.accept(translateOutcome(request.payment().spend(), outcome));
+                        return isListening;
+                    }
                 });
     }
 

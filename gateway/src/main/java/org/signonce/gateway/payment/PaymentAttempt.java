@@ -7,11 +7,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionResult;
+import org.signonce.gateway.payment.PaymentTimeline.Stage;
 import org.signonce.gateway.replication.PaymentIdDecider;
 import org.signonce.protocol.Certificate;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.runtime.Environment;
 
 /**
  * One admitted payment, from its admission to its outcome. Equal concurrent requests share one attempt. Only {@link
@@ -83,6 +87,7 @@ final class PaymentAttempt implements CertificateRequest {
     final PaymentRequest request;
     final AdmissionControl.Permit permit;
     final long deadlineMillis;
+    final PaymentTimeline timeline;
 
     /** The operators' refusal, if that has ended the vote. */
     CollectionResult.@Nullable Refused<PaymentAttempt> voteRefusal;
@@ -104,12 +109,19 @@ final class PaymentAttempt implements CertificateRequest {
     private @Nullable Certificate certificate;
     private @Nullable PaymentOutcome outcome;
 
-    PaymentAttempt(AdmissionControl.Permit permit, int extraVotes, long deadlineMillis, boolean isMerchantKnown) {
+    PaymentAttempt(
+            Environment environment,
+            AdmissionControl.Permit permit,
+            int extraVotes,
+            long deadlineMillis,
+            boolean isMerchantKnown) {
         this.request = permit.request();
         this.permit = permit;
         this.extraVotes = extraVotes;
         this.deadlineMillis = deadlineMillis;
         this.state = isMerchantKnown ? State.QUEUED : State.CHECKING_MERCHANT;
+        this.timeline = new PaymentTimeline(environment, permit.origin());
+        timeline.beginStage(Stage.BATCH_WAIT);
     }
 
     @Override
@@ -130,8 +142,14 @@ final class PaymentAttempt implements CertificateRequest {
     @Override
     public void onValidated() {
         if (state == State.VOTING) {
+            timeline.beginStage(Stage.QUORUM);
             validationListener.accept(this);
         }
+    }
+
+    @Override
+    public void onLateMembers(Committee committee, MemberSet members) {
+        timeline.addLateMembers(committee, members);
     }
 
     /** Compares the signature and the proofs too, so that an invalid copy cannot decide a valid one. */
@@ -186,12 +204,14 @@ final class PaymentAttempt implements CertificateRequest {
 
     void transitionToVoting(long nowMillis, Consumer<PaymentAttempt> onValidated) {
         transitionTo(State.VOTING);
+        timeline.beginStage(Stage.VALIDATION);
         votingStartMillis = nowMillis;
         validationListener = onValidated;
     }
 
     void transitionToAwaitingPaymentId(CollectionResult.Certified<PaymentAttempt> quorum) {
         transitionTo(State.AWAITING_PAYMENT_ID);
+        timeline.beginStage(Stage.PAYMENT_ID);
         heldQuorum = quorum;
     }
 
@@ -201,6 +221,7 @@ final class PaymentAttempt implements CertificateRequest {
                     .formatted(getPayment().id(), paymentIdDecision));
         }
         transitionTo(State.STORING);
+        timeline.beginStage(Stage.OUTBOX);
         certificate = quorumCertificate;
     }
 
@@ -228,8 +249,10 @@ final class PaymentAttempt implements CertificateRequest {
 
     /** Passes the outcome to the listeners, and returns whether any of them took it. */
     boolean notifyListeners() {
+        timeline.beginStage(Stage.REPLY);
         boolean isDelivered = false;
         for (PaymentListener listener : listeners) {
+            listener.onTimeline(timeline);
             isDelivered |= listener.onOutcome(Objects.requireNonNull(outcome));
         }
         listeners.clear();

@@ -10,4 +10,7 @@ public interface PaymentListener {
      * to the next equal request.
      */
     boolean onOutcome(PaymentOutcome outcome);
+
+    /** Runs immediately before {@link #onOutcome} if the outcome ends an admitted attempt. */
+    default void onTimeline(PaymentTimeline timeline) {}
 }

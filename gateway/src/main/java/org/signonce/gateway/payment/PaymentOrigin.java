@@ -1,5 +1,8 @@
 package org.signonce.gateway.payment;
 
+import java.util.HexFormat;
+import java.util.SplittableRandom;
+
 /**
  * What the transport knows about a request for payments.
  *
@@ -9,6 +12,11 @@ package org.signonce.gateway.payment;
  */
 public record PaymentOrigin(long connectionId, long arrivalNanos, int followedPercent) {
     public static final int UNSTATED_PERCENT = 0;
+
+    /** Returns an opaque ID for logs and HTTP responses. Requests that one socket read delivers share it. */
+    public static String formatRequestId(long connectionId, long arrivalNanos) {
+        return HexFormat.of().toHexDigits(new SplittableRandom(arrivalNanos * 31 + connectionId).nextLong());
+    }
 
     long getArrivalMillis() {
         return Math.floorDiv(arrivalNanos, 1_000_000L);

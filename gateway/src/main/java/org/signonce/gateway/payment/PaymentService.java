@@ -60,6 +60,7 @@ public final class PaymentService {
     private final GatewayRecovery recovery;
     private final RetryResolver retries;
     private final PaymentMetrics metrics;
+    private final StageRecorder stages;
     private final RecentConflicts conflicts = new RecentConflicts();
     private final AttemptTable attempts = new AttemptTable();
     private final PaymentQueue.Listener queueListener = new PaymentQueue.Listener() {
@@ -103,6 +104,7 @@ public final class PaymentService {
         this.recovery = recovery;
         this.retries = retries;
         this.metrics = new PaymentMetrics(environment.getMetrics());
+        this.stages = new StageRecorder(environment);
     }
 
     /**
@@ -202,7 +204,7 @@ public final class PaymentService {
         }
         long deadlineMillis = getDeadlineMillis(request, origin.getArrivalMillis());
         boolean isMerchantKnown = credential == null || merchants.isRegistered(credential.merchant(), nowMillis);
-        PaymentAttempt attempt = new PaymentAttempt(permit, extraVotes, deadlineMillis, isMerchantKnown);
+        PaymentAttempt attempt = new PaymentAttempt(environment, permit, extraVotes, deadlineMillis, isMerchantKnown);
         attempt.tryAddListener(listener);
         attempts.add(attempt);
         if (isMerchantKnown) {
@@ -340,6 +342,7 @@ public final class PaymentService {
     private void acceptStored(List<PaymentAttempt> stored, CertificateStore.Result result) {
         long nowMillis = environment.getMonotonicMillis();
         Receiver.TimeCheck timeCheck = createTimeCheck();
+        stored.forEach(attempt -> attempt.timeline.beginStage(PaymentTimeline.Stage.REPLY));
         for (PaymentAttempt attempt : stored) {
             PaymentOutcome outcome = PaymentOutcome.PENDING;
             if (result == CertificateStore.Result.DURABLE
@@ -401,8 +404,10 @@ public final class PaymentService {
         if (outcome.isAccepted()) {
             metrics.recordAcceptLatency(nowMillis - attempt.permit.startMillis());
         }
+        boolean isDelivered = attempt.notifyListeners();
+        stages.recordPayment(attempt.timeline, attempt.getPayment().spend(), outcome);
         // A request that follows a timeout is a retry and gets a new attempt.
-        if (attempt.notifyListeners() || nowMillis >= attempt.deadlineMillis) {
+        if (isDelivered || nowMillis >= attempt.deadlineMillis) {
             attempts.remove(attempt);
         } else {
             attempts.removeLater(attempt, nowMillis);

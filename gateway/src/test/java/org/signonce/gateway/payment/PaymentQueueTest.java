@@ -84,7 +84,8 @@ class PaymentQueueTest implements PaymentQueue.Listener {
 
     private List<PaymentAttempt> addAttempts(int count, int timeoutMillis) {
         List<PaymentAttempt> attempts = Stream.generate(() -> fixture.createPermit(merchant, 0, timeoutMillis))
-                .map(permit -> new PaymentAttempt(permit, 0, permit.startMillis() + timeoutMillis, true))
+                .map(permit ->
+                        new PaymentAttempt(fixture.environment, permit, 0, permit.startMillis() + timeoutMillis, true))
                 .limit(count)
                 .toList();
         attempts.forEach(queue::addAttempt);

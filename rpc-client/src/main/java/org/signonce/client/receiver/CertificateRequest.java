@@ -1,5 +1,7 @@
 package org.signonce.client.receiver;
 
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Payment;
 
 /** One payment for which a {@link Receiver} collects a certificate. The receiver keeps no state in it. */
@@ -18,6 +20,9 @@ public interface CertificateRequest {
 
     /** Runs once if the lock proofs and the owner's signature are valid, as the votes are requested. */
     default void onValidated() {}
+
+    /** Runs when {@code members} of {@code committee} have outlasted the hedge delay while the payment is undecided. */
+    default void onLateMembers(Committee committee, MemberSet members) {}
 
     /** Runs once, when as many operators as the threshold have voted or given a refusal that is not retryable. */
     default void onQuorumAnswered() {}

@@ -144,6 +144,7 @@ final class VoteRound<T extends CertificateRequest> {
         for (VoteTally<T> tally : tallies) {
             if (!tally.isDecided()) {
                 lateMembers = lateMembers.union(tally.getAwaited());
+                tally.request.onLateMembers(committee, tally.getAwaited());
                 tally.clearAwaited();
             }
         }

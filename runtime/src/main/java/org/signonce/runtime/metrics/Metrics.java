@@ -31,6 +31,12 @@ public final class Metrics {
     private static final double[] SECONDS_BOUNDS = {
         0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.5, 1, 2.5, 5, 30
     };
+    /** Between 1 and 300 ms, an interpolated percentile is off by at most a third, and usually by far less. */
+    private static final double[] STAGE_BOUNDS = {
+        0.0001, 0.00025, 0.0005, 0.001, 0.0015, 0.002, 0.003, 0.004, 0.005, 0.0065, 0.008, 0.01, 0.0125, 0.016, 0.02,
+        0.025, 0.03, 0.04, 0.05, 0.065, 0.08, 0.1, 0.125, 0.16, 0.2, 0.25, 0.3, 0.5, 1, 10
+    };
+
     private static final double[] SIZE_BOUNDS = {
         1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 4096, 16_384, 65_536, 262_144, 1_048_576
     };
@@ -51,6 +57,12 @@ public final class Metrics {
                 .computeIfAbsent(
                         Labels.of(labels),
                         _ -> new Histogram(name.endsWith("_seconds") ? SECONDS_BOUNDS : SIZE_BOUNDS));
+    }
+
+    /** Returns the series of one stage of a tap, with finer latency buckets than {@link #getHistogram}. */
+    public Histogram getStageHistogram(String name, String help, String stage) {
+        return getSeries(histograms, name, help)
+                .computeIfAbsent(Labels.of("stage", stage), _ -> new Histogram(STAGE_BOUNDS));
     }
 
     /** Registers or replaces a gauge. {@code value} is evaluated on the event loop at each collection. */
