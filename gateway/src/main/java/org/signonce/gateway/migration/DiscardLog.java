@@ -2,7 +2,7 @@ package org.signonce.gateway.migration;
 
 import java.util.HashSet;
 import java.util.Set;
-import org.signonce.gateway.outbox.RecordId;
+import org.signonce.gateway.store.RecordId;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.storage.RepairableLog;

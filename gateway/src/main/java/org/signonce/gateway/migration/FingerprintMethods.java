@@ -2,7 +2,7 @@ package org.signonce.gateway.migration;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.signonce.gateway.outbox.OutboxRecord;
+import org.signonce.gateway.store.OutboxRecord;
 import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;

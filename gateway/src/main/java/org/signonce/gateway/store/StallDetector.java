@@ -1,4 +1,4 @@
-package org.signonce.gateway.outbox;
+package org.signonce.gateway.store;
 
 /** Detects a disk queue that has work and finishes none. */
 final class StallDetector {

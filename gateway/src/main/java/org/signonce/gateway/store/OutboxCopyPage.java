@@ -1,4 +1,4 @@
-package org.signonce.gateway.outbox;
+package org.signonce.gateway.store;
 
 import java.util.List;
 import org.signonce.protocol.codec.ByteReader;

@@ -1,4 +1,4 @@
-package org.signonce.gateway.outbox;
+package org.signonce.gateway.store;
 
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package org.signonce.gateway.outbox;
+package org.signonce.gateway.store;
 
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.Disk;

@@ -1,4 +1,4 @@
-package org.signonce.gateway.outbox;
+package org.signonce.gateway.store;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
