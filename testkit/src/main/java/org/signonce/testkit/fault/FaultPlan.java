@@ -33,7 +33,7 @@ public final class FaultPlan {
 
     private static final long RETRY_DELAY_MILLIS = 1_000;
     private static final Set<FaultType> UNSUPPORTED_TYPES =
-            EnumSet.of(FaultType.ROLLING_RESTART, FaultType.OLD_DISK, FaultType.DUPLICATE_PROCESS);
+            EnumSet.of(FaultType.ROLLING_RESTART, FaultType.SLOW_CPU, FaultType.OLD_DISK, FaultType.DUPLICATE_PROCESS);
 
     /** {@code startMillis} is an offset in the measured interval. */
     public record PlannedFault(long startMillis, Action action, List<NodeSpec> nodes) {}

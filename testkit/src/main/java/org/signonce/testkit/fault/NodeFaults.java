@@ -1,5 +1,7 @@
 package org.signonce.testkit.fault;
 
+import org.signonce.testkit.workload.FaultType;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +39,13 @@ final class NodeFaults {
             for (NodeSpec node : nodes) {
                 applyFault(action, node);
             }
-            Thread.sleep(action.durationMillis());
+            if (action.type() == FaultType.SLOW_CPU) {
+                CpuThrottle.throttleProcesses(
+                        nodes.stream().flatMap(node -> cluster.findProcess(node).stream()).toList(),
+                        Duration.ofMillis(action.durationMillis()));
+            } else {
+                Thread.sleep(action.durationMillis());
+            }
         } finally {
             // The cluster does not list the duplicates, so closing it would leave them running.
             cluster.killNodes(nodes.stream().map(NodeFaults::toCopy).toList());
@@ -54,6 +62,7 @@ final class NodeFaults {
             case RESTART, ROLLING_RESTART -> cluster.stopNodes(List.of(node));
             case PAUSE, LEDGER_STALL -> cluster.pauseNode(node);
             case POWER_LOSS, PARTITION, FULL_DISK, SLOW_DISK, CLOCK_STEP -> controller.applyFault(action, node);
+            case SLOW_CPU -> {}
             case EMPTY_DISK -> cluster.wipeNode(node);
             case OLD_DISK -> copyNodeDirectory(node);
             case DUPLICATE_PROCESS -> startDuplicate(node);
@@ -67,6 +76,7 @@ final class NodeFaults {
             case KILL, RESTART, ROLLING_RESTART, POWER_LOSS, FULL_DISK, EMPTY_DISK -> cluster.restartNode(node);
             case PAUSE, LEDGER_STALL -> cluster.resumeNode(node);
             case PARTITION, SLOW_DISK, CLOCK_STEP -> controller.undoFault(action, node);
+            case SLOW_CPU -> {}
             case OLD_DISK -> restoreDataDirectory(node);
             case DUPLICATE_PROCESS -> Directories.deleteRecursively(deployment.getNodeDirectory(toCopy(node)));
             case SHARD_SPLIT, SHARD_MERGE, SHARD_MOVE, RETIRE_COMMITTEE ->

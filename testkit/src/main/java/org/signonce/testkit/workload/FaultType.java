@@ -9,6 +9,7 @@ public enum FaultType {
     RESTART,
     ROLLING_RESTART,
     PAUSE,
+    SLOW_CPU,
     POWER_LOSS,
     PARTITION,
     FULL_DISK,
