@@ -31,6 +31,8 @@ paths:
         "200":
           description: Accepted. The certificate is durable and will be settled.
           headers:
+            Request-Id: {$ref: "#/components/headers/RequestId"}
+            Server-Timing: {$ref: "#/components/headers/ServerTiming"}
             Signonce-Admit-Percent: {$ref: "#/components/headers/AdmitPercent"}
           content:
             application/json:
@@ -80,6 +82,8 @@ paths:
         "200":
           description: One result per payment, in the order of the request.
           headers:
+            Request-Id: {$ref: "#/components/headers/RequestId"}
+            Server-Timing: {$ref: "#/components/headers/ServerTiming"}
             Signonce-Admit-Percent: {$ref: "#/components/headers/AdmitPercent"}
           content:
             application/json:
@@ -381,6 +385,15 @@ components:
       description: The share of its taps that the terminal takes now.
       schema: {type: integer, minimum: 1, maximum: 100}
   headers:
+    RequestId:
+      description: Every response has it. The gateway's log names a slow or failed payment by this ID, so quote it to the acquirer.
+      schema: {type: string, pattern: "^[0-9a-f]{16}$"}
+    ServerTiming:
+      description: >-
+        The milliseconds that an admitted payment spent in each stage at the gateway, such as
+        `arrival;dur=0.2, batch_wait;dur=3.1, validation;dur=0.9, quorum;dur=24.0, payment_id;dur=0.0, outbox;dur=11.5`.
+        For a batch, they are those of the payment that ended last.
+      schema: {type: string}
     AdmitPercent:
       description: Answers a submission in an overload, with the share of its taps that the terminal should take for 2 s.
       schema: {type: integer, minimum: 1, maximum: 99}
@@ -388,6 +401,8 @@ components:
     Error:
       description: An error, with a status of 400 or above. After a 503, the connection's next request waits for 100 ms.
       headers:
+        Request-Id: {$ref: "#/components/headers/RequestId"}
+        Server-Timing: {$ref: "#/components/headers/ServerTiming"}
         Signonce-Admit-Percent: {$ref: "#/components/headers/AdmitPercent"}
         Retry-After:
           description: The seconds to wait before a retry. It accompanies `Signonce-Admit-Percent` at a status of 500 or above.

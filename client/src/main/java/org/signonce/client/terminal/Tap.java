@@ -17,12 +17,15 @@ public final class Tap {
         final Payment payment;
         final long deadlineMillis;
         final Consumer<TapResult> callback;
+        final long submitNanos;
+        long sendNanos;
         long intentId;
 
         PaymentDispatcher.@Nullable Dispatch dispatch;
 
-        Attempt(Payment payment, long deadlineMillis, Consumer<TapResult> callback) {
+        Attempt(Payment payment, long submitNanos, long deadlineMillis, Consumer<TapResult> callback) {
             this.payment = payment;
+            this.submitNanos = submitNanos;
             this.deadlineMillis = deadlineMillis;
             this.callback = callback;
         }

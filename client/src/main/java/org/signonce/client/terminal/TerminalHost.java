@@ -148,7 +148,11 @@ public final class TerminalHost {
             environment.execute(() -> callback.accept(new TapResult(TapResult.Status.REFUSED, refusal, false)));
             return;
         }
-        var attempt = new Tap.Attempt(payment, environment.getMonotonicMillis() + timeout.toMillis(), callback);
+        var attempt = new Tap.Attempt(
+                payment,
+                environment.getMonotonicNanos(),
+                environment.getMonotonicMillis() + timeout.toMillis(),
+                callback);
 
         tap.attempt = attempt;
         undecidedTapCount++;
@@ -301,6 +305,7 @@ public final class TerminalHost {
         int extraVotes = amount >= config.extraVotesMinAmount() ? config.extraVotes() : 0;
         var request = new PaymentRequest(
                 tap.credential, attempt.payment, amount, PaymentRequest.MAX_TIMEOUT_MILLIS, extraVotes, false);
+        attempt.sendNanos = environment.getMonotonicNanos();
         attempt.dispatch =
                 dispatcher.dispatch(request, attempt.deadlineMillis, outcome -> decideTap(tap, attempt, outcome));
         observer.onSent(tap, attempt.payment);
@@ -321,9 +326,10 @@ public final class TerminalHost {
     }
 
     private void acceptTap(Tap tap, Tap.Attempt attempt) {
+        long replyNanos = environment.getMonotonicNanos();
         SuccessorIds successorIds = successors;
         if (successorIds == null) {
-            intents.closeIntent(attempt.intentId, () -> reportResult(attempt, TapResult.ACCEPTED));
+            intents.closeIntent(attempt.intentId, () -> reportAcceptance(tap, attempt, replyNanos));
             return;
         }
         successorIds.listProvenIntents(tap).forEach(acceptances::removeAcceptance);
@@ -332,8 +338,18 @@ public final class TerminalHost {
             acceptances.addAcceptance(
                     attempt.intentId,
                     new PaymentLookup(tap.credential, tap.getInvoice().paymentId()));
-            reportResult(attempt, TapResult.ACCEPTED);
+            reportAcceptance(tap, attempt, replyNanos);
         });
+    }
+
+    private void reportAcceptance(Tap tap, Tap.Attempt attempt, long replyNanos) {
+        observer.onAccepted(
+                tap,
+                new TapStages(
+                        attempt.sendNanos - attempt.submitNanos,
+                        replyNanos - attempt.sendNanos,
+                        environment.getMonotonicNanos() - replyNanos));
+        reportResult(attempt, TapResult.ACCEPTED);
     }
 
     /** Waits for no log write: an intent that is open at a restart is reversed. */

@@ -11,6 +11,9 @@ public interface TerminalObserver {
     /** The tap's intent is durable and {@code payment} goes to a gateway now. */
     default void onSent(Tap tap, Payment payment) {}
 
+    /** The tap's acceptance is durable, and its callback runs next. */
+    default void onAccepted(Tap tap, TapStages stages) {}
+
     /** A previous process logged this spend's intent without accepting it. The host reverses it. */
     default void onIntentRecovered(SignedSpend signedSpend) {}
 

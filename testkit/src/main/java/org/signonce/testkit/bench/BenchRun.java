@@ -413,6 +413,7 @@ public final class BenchRun implements AutoCloseable {
                 faultSchedule.runFaults();
                 publishFault(null);
             });
+            tasks.add(() -> GatewayStageSampler.sampleInterval(context, startTimeMillis, endTimeMillis));
         } else {
             tasks.add(this::followHealedFaults);
         }

@@ -1,11 +1,10 @@
 package org.signonce.testkit.fault;
 
-import org.signonce.testkit.workload.FaultType;
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -17,6 +16,7 @@ import org.signonce.cluster.local.LocalCluster;
 import org.signonce.runtime.config.Json;
 import org.signonce.testkit.fault.process.FaultController;
 import org.signonce.testkit.workload.FaultSpec.Action;
+import org.signonce.testkit.workload.FaultType;
 
 /** Applies one fault to the processes of a local cluster and undoes it. Thread-safe for distinct nodes. */
 final class NodeFaults {
@@ -41,7 +41,9 @@ final class NodeFaults {
             }
             if (action.type() == FaultType.SLOW_CPU) {
                 CpuThrottle.throttleProcesses(
-                        nodes.stream().flatMap(node -> cluster.findProcess(node).stream()).toList(),
+                        nodes.stream()
+                                .flatMap(node -> cluster.findProcess(node).stream())
+                                .toList(),
                         Duration.ofMillis(action.durationMillis()));
             } else {
                 Thread.sleep(action.durationMillis());

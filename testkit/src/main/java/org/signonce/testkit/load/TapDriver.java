@@ -13,6 +13,7 @@ import org.signonce.checker.history.HistoryWriter;
 import org.signonce.checker.history.TapOutcome;
 import org.signonce.client.Invoice;
 import org.signonce.client.terminal.TapResult;
+import org.signonce.client.terminal.TapStages;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
@@ -30,6 +31,7 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.testkit.load.ShopperModel.Purchase;
 import org.signonce.testkit.report.ReportBuilder;
 import org.signonce.testkit.report.RunCounters;
+import org.signonce.testkit.report.StageLatencies;
 import org.signonce.testkit.run.RunContext;
 import org.signonce.testkit.terminal.LoadTerminal;
 import org.signonce.testkit.terminal.TerminalListener;
@@ -62,6 +64,10 @@ final class TapDriver implements TerminalListener {
     private final ForgeryDriver forgeries;
     private final Int2LongOpenHashMap paymentSizeCounts = new Int2LongOpenHashMap();
     private final ByteWriter sizeWriter = new ByteWriter();
+    private final StageLatencies measuredStages = new StageLatencies();
+    /** Takes the samples of the warm-up, so that it runs the same code. */
+    private final StageLatencies unmeasuredStages = new StageLatencies();
+
     private int openAttemptCount;
     private long measuredTapCount;
     private long measuredRequestCount;
@@ -96,7 +102,7 @@ final class TapDriver implements TerminalListener {
 
     /** Returns a new map with the counts of the measured interval. */
     Map<String, Long> getCounters() {
-        Map<String, Long> counts = new HashMap<>();
+        Map<String, Long> counts = new HashMap<>(measuredStages.toCounters());
         paymentSizeCounts.forEach((size, count) -> counts.put(ReportBuilder.PAYMENT_BYTES_PREFIX + size, count));
         counts.put(ReportBuilder.TAP_COUNTER, measuredTapCount);
         counts.put(ReportBuilder.REQUEST_COUNTER, measuredRequestCount);
@@ -135,6 +141,7 @@ final class TapDriver implements TerminalListener {
             }
             finishTap(purchase, payment, sendTimeMillis, result);
         });
+        selectStages().recordDuration("generator", state.recorder().getElapsedNanos() - scheduledNanos);
         if (isMeasured) {
             state.recorder().getStatistics(scheduledNanos).recordAttempt();
         } else {
@@ -159,6 +166,18 @@ final class TapDriver implements TerminalListener {
                         gateways.get(environment.getRandom().nextInt(gateways.size())),
                         List.of(request),
                         (_, _) -> counters.increment("duplicates"));
+    }
+
+    @Override
+    public void onAccepted(TapStages stages) {
+        StageLatencies latencies = selectStages();
+        latencies.recordDuration("intent_log", stages.intentLogNanos());
+        latencies.recordDuration("round_trip", stages.roundTripNanos());
+        latencies.recordDuration("acceptance_log", stages.acceptanceLogNanos());
+    }
+
+    private StageLatencies selectStages() {
+        return state.recorder().isMeasured(state.recorder().getElapsedNanos()) ? measuredStages : unmeasuredStages;
     }
 
     @Override

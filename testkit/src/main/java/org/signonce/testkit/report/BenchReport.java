@@ -3,6 +3,7 @@ package org.signonce.testkit.report;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.signonce.checker.Violation;
 
 /** The result of {@code signonce bench}. docs/benchmarking.md describes every field. */
@@ -15,6 +16,7 @@ public record BenchReport(
         double successRatio,
         double minWindowSuccessRatio,
         @JsonProperty("latency_ms") Latency latencyMillis,
+        @JsonProperty("stage_latency_ms") Map<String, StageLatency> stageLatencyMillis,
         Map<String, Double> cpuUsPerTransfer,
         double verifyUs,
         long unsettled,
@@ -60,6 +62,9 @@ public record BenchReport(
         }
     }
 
+    /** Percentiles of one stage of the accepted taps, in milliseconds. */
+    public record StageLatency(double p50, double p99) {}
+
     /** The size of what a wallet hands to a terminal. */
     public record PaymentBytes(long p50, long max) {}
 
@@ -97,6 +102,7 @@ public record BenchReport(
                 Rate          %.0f accepted/s
                 Success       %.5f within 300 ms; %.5f in the worst 10 s window
                 Latency       p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms
+                Stages        p50/p99 ms: %s
                 Terminals     %d connections, %.3f requests per tap
                 CPU           us per transfer: %s; one verification: %.1f us
                 Faults        %d, and %d shard reconfigurations
@@ -117,6 +123,13 @@ public record BenchReport(
                         latencyMillis.p99(),
                         latencyMillis.p999(),
                         latencyMillis.max(),
+                        stageLatencyMillis.entrySet().stream()
+                                .map(stage -> "%s %.1f/%.1f"
+                                        .formatted(
+                                                stage.getKey(),
+                                                stage.getValue().p50(),
+                                                stage.getValue().p99()))
+                                .collect(Collectors.joining(", ")),
                         terminalConnections,
                         requestsPerTap,
                         cpuUsPerTransfer,

@@ -76,6 +76,7 @@ public final class ReportBuilder {
                 total.getSuccessRatio(),
                 findMinWindowSuccessRatio(seconds),
                 BenchReport.Latency.of(total),
+                StageLatencies.summarizeCounters(counters.toSortedMap()),
                 divideByTransfers(usage.cpuMicros()),
                 roundToTenth(workers.stream()
                         .mapToDouble(WorkerResult::verifyUs)
@@ -137,7 +138,9 @@ public final class ReportBuilder {
     private Map<String, Long> listReportedCounters() {
         Map<String, Long> reported = counters.toSortedMap();
         reported.keySet()
-                .removeIf(name -> name.startsWith(TIME_TO_SPENDABLE_PREFIX) || name.startsWith(TIME_TO_RELEASE_PREFIX));
+                .removeIf(name -> name.startsWith(TIME_TO_SPENDABLE_PREFIX)
+                        || name.startsWith(TIME_TO_RELEASE_PREFIX)
+                        || name.startsWith(StageLatencies.COUNTER_PREFIX));
         return reported;
     }
 

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.signonce.client.Invoice;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
+import org.signonce.client.terminal.TapStages;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.client.terminal.TerminalObserver;
 import org.signonce.protocol.Payment;
@@ -19,9 +20,8 @@ import org.signonce.protocol.api.gateway.StatusRequest;
 record HostedTerminal(TerminalHost host, GatewayCredential credential) implements LoadTerminal {
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
 
-    /** Returns an observer that passes a host's events to the two consumers. */
-    static TerminalObserver createObserver(
-            BiConsumer<GatewayCredential, Payment> onSent, BiConsumer<SignedSpend, Boolean> onReversalFinished) {
+    /** Returns an observer that passes a host's events to {@code listener}, except those for {@code onSent}. */
+    static TerminalObserver createObserver(BiConsumer<GatewayCredential, Payment> onSent, TerminalListener listener) {
         return new TerminalObserver() {
             @Override
             public void onSent(Tap tap, Payment payment) {
@@ -29,8 +29,13 @@ record HostedTerminal(TerminalHost host, GatewayCredential credential) implement
             }
 
             @Override
+            public void onAccepted(Tap tap, TapStages stages) {
+                listener.onAccepted(stages);
+            }
+
+            @Override
             public void onReversalFinished(SignedSpend signedSpend, SettlementOutcome outcome) {
-                onReversalFinished.accept(signedSpend, outcome.isReversed());
+                listener.onReversalFinished(signedSpend, outcome.isReversed());
             }
         };
     }

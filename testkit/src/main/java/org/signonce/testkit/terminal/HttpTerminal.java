@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.TapThrottle;
 import org.signonce.client.terminal.TapResult;
+import org.signonce.client.terminal.TapStages;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
@@ -209,6 +210,8 @@ final class HttpTerminal implements SeparateTerminal {
         private Cancellable deadlineTimer = Cancellable.NONE;
         private Cancellable retryTimer = Cancellable.NONE;
         private @Nullable RefusalCode lastRefusal;
+        private final long submitNanos = environment.getMonotonicNanos();
+        private long sendNanos;
         private boolean isLogged;
         private boolean isDecided;
 
@@ -231,6 +234,7 @@ final class HttpTerminal implements SeparateTerminal {
                     Duration.ofMillis(Math.max(0, deadlineMillis - environment.getMonotonicMillis())),
                     () -> fail(
                             lastRefusal == null ? TapResult.Status.TIMED_OUT : TapResult.Status.REFUSED, lastRefusal));
+            sendNanos = environment.getMonotonicNanos();
             listener.onSent(credential, payment);
             sendPayment();
         }
@@ -276,9 +280,14 @@ final class HttpTerminal implements SeparateTerminal {
             if (response.status() == 200) {
                 markDecided();
                 listener.countEvent("accepted_over_http");
-                log.append(
-                        invoice.paymentId().encode(),
-                        () -> callback.accept(payment, new TapResult(TapResult.Status.ACCEPTED, null, false)));
+                long replyNanos = environment.getMonotonicNanos();
+                log.append(invoice.paymentId().encode(), () -> {
+                    listener.onAccepted(new TapStages(
+                            sendNanos - submitNanos,
+                            replyNanos - sendNanos,
+                            environment.getMonotonicNanos() - replyNanos));
+                    callback.accept(payment, new TapResult(TapResult.Status.ACCEPTED, null, false));
+                });
                 return;
             }
             if (!response.equals(HttpLink.Response.NONE)) {

@@ -115,7 +115,7 @@ final class SdkTerminal implements SeparateTerminal {
                 context.directory(),
                 TerminalConfig.DEFAULT.withThrottle(context.traffic().terminalThrottle()),
                 (_, _) -> credential,
-                HostedTerminal.createObserver(this::handleSent, context.listener()::onReversalFinished));
+                HostedTerminal.createObserver(this::handleSent, context.listener()));
         terminal = new HostedTerminal(host, credential);
     }
 

@@ -25,7 +25,7 @@ public final class SharedHost {
                 context.directory(),
                 config,
                 (_, _) -> null,
-                HostedTerminal.createObserver(context.listener()::onSent, context.listener()::onReversalFinished));
+                HostedTerminal.createObserver(context.listener()::onSent, context.listener()));
     }
 
     public TerminalHost getHost() {

@@ -1,5 +1,6 @@
 package org.signonce.testkit.terminal;
 
+import org.signonce.client.terminal.TapStages;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
@@ -8,6 +9,9 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 public interface TerminalListener {
     /** The tap's intent is durable and {@code payment} goes to a gateway now. */
     void onSent(GatewayCredential credential, Payment payment);
+
+    /** A tap's acceptance is durable. */
+    default void onAccepted(TapStages stages) {}
 
     /** {@code count} payments or reversals were written to a connection. */
     void onRequestsSent(int count);
