@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import org.signonce.gateway.payment.FairShareLimiter;
+import org.signonce.gateway.admission.FairShareLimiter;
 
 /**
  * Divides a limit between addresses like a {@link FairShareLimiter}, and the share of an address between the clients that it forwards.

@@ -1,5 +1,6 @@
 package org.signonce.gateway.payment;
 
+import org.signonce.gateway.admission.FairShareLimiter;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 
 /**

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.CollectionResult;
+import org.signonce.gateway.admission.FairShareLimiter;
 import org.signonce.gateway.replication.PaymentIdDecider;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;

@@ -1,4 +1,4 @@
-package org.signonce.gateway.payment;
+package org.signonce.gateway.admission;
 
 import java.util.HashMap;
 import java.util.Map;
