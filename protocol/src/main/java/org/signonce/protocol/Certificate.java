@@ -6,6 +6,7 @@ import java.util.List;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 
@@ -18,18 +19,28 @@ public record Certificate(SignedSpend signedSpend, List<Vote> votes) implements 
     public static final Codec<Certificate> CODEC = Codec.of(Certificate::readFrom);
 
     public Certificate {
-        votes = List.copyOf(votes);
-        Arguments.requireInRange("vote count", votes.size(), 0, MAX_VOTES);
-        for (Vote vote : votes) {
-            if (!vote.spendId().equals(signedSpend.id())) {
-                throw new IllegalArgumentException(
-                        "vote is for spend %s, not %s".formatted(vote.spendId(), signedSpend.id()));
+        if (votes instanceof VoteList shared) {
+            requireSameSpend(shared.getSpendId(), signedSpend);
+        } else {
+            votes = List.copyOf(votes);
+            Arguments.requireInRange("vote count", votes.size(), 0, MAX_VOTES);
+            for (Vote vote : votes) {
+                requireSameSpend(vote.spendId(), signedSpend);
             }
+        }
+    }
+
+    private static void requireSameSpend(Hash votedId, SignedSpend signedSpend) {
+        if (!votedId.equals(signedSpend.id())) {
+            throw new IllegalArgumentException("vote is for spend %s, not %s".formatted(votedId, signedSpend.id()));
         }
     }
 
     /** Reads a bundle of one certificate. */
     public static Certificate readFrom(ByteReader reader) {
+        if (reader.peekByte() != CertificateBundle.VERSION) {
+            throw new DecodeException("certificate version must be 1, got " + reader.peekByte());
+        }
         List<Certificate> certificates = CertificateBundle.readFrom(reader).certificates();
         Arguments.requireInRange("certificate count", certificates.size(), 1, 1);
         return certificates.getFirst();
@@ -45,6 +56,9 @@ public record Certificate(SignedSpend signedSpend, List<Vote> votes) implements 
 
     /** Returns the members of {@code committee} with a valid vote. */
     public MemberSet findVoters(Committee committee) {
+        if (votes instanceof VoteList shared) {
+            return shared.findVoters(committee);
+        }
         long voterBits = 0;
         for (Vote vote : votes) {
             int member = vote.root().findMemberIndex(committee);

@@ -1,6 +1,7 @@
 package org.signonce.protocol;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,14 +142,21 @@ public final class SpendValidator {
         for (Certificate certificate : certificates) {
             addOwnerSignature(batch, certificate.signedSpend());
         }
+        Map<SignedTree, Committee> lastCommitteeByTree = new IdentityHashMap<>();
         for (Certificate certificate : certificates) {
             Committee committee = committees.apply(certificate.spend().committeeId());
-            for (Vote vote : certificate.votes()) {
-                if (committee != null
-                        && vote.root().findMemberIndex(committee) >= 0
-                        && vote.root().isVerificationPending()) {
-                    rootIndexes.computeIfAbsent(vote.root(), root -> root.addTo(batch));
-                }
+            if (committee == null) {
+                continue;
+            }
+            if (certificate.votes() instanceof VoteList shared) {
+                shared.forEachLeaf((tree, _) -> {
+                    Committee last = lastCommitteeByTree.put(tree, committee);
+                    if (last == null || last.id() != committee.id()) {
+                        tree.roots().forEach(root -> addRootSignature(batch, root, committee, rootIndexes));
+                    }
+                });
+            } else {
+                certificate.votes().forEach(vote -> addRootSignature(batch, vote.root(), committee, rootIndexes));
             }
         }
         boolean[] valid = batch.verify();
@@ -165,6 +173,13 @@ public final class SpendValidator {
             }
         }
         return refusals;
+    }
+
+    private static void addRootSignature(
+            SignatureBatch batch, SignedRoot root, Committee committee, Map<SignedRoot, Integer> rootIndexes) {
+        if (root.findMemberIndex(committee) >= 0 && root.isVerificationPending()) {
+            rootIndexes.computeIfAbsent(root, _ -> root.addTo(batch));
+        }
     }
 
     /** Returns the number of distinct members of {@code committee} with a valid vote in {@code certificate}. */

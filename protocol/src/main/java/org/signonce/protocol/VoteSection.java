@@ -2,8 +2,9 @@ package org.signonce.protocol;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.signonce.protocol.codec.ByteReader;
@@ -12,111 +13,205 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.Signature;
 
-/** Encodes the votes of a list of spends: each signed root once, with its tree pruned to those spends.
- * Operators that voted for the same batch have equal trees, which are then walked and hashed once. */
+/**
+ * Encodes the votes of a list of spends: each signed root once, with its tree pruned to those spends. Operators that voted
+ * for the same batch have equal trees, which are then walked and hashed once. The compact form also stores them once.
+ */
 final class VoteSection {
-    private static final int MAX_ROOTS = 1 << 16;
+    static final int MAX_ROOTS = 1 << 16;
 
     private VoteSection() {}
 
-    /** The spends that have a vote under one signed root. */
+    /** The spends that have a vote under each of {@code roots}. */
     private static final class Entry {
         static final int NO_SPEND = -1;
 
-        final SignedRoot root;
+        final VoteTree tree;
+        final List<SignedRoot> roots;
         final int[] spendIndexByLeaf;
 
-        Entry(SignedRoot root) {
-            this.root = root;
-            spendIndexByLeaf = new int[root.tree().getLeafCount()];
+        Entry(VoteTree tree, List<SignedRoot> roots) {
+            this.tree = tree;
+            this.roots = new ArrayList<>(roots);
+            spendIndexByLeaf = new int[tree.getLeafCount()];
             Arrays.fill(spendIndexByLeaf, NO_SPEND);
         }
 
         boolean hasSameTree(Entry other) {
-            return root.tree().equals(other.root.tree()) && Arrays.equals(spendIndexByLeaf, other.spendIndexByLeaf);
+            return tree.equals(other.tree) && Arrays.equals(spendIndexByLeaf, other.spendIndexByLeaf);
+        }
+    }
+
+    /** Collects the entries of a message in the order of their first votes. */
+    private static final class EntryCollector {
+        final List<Entry> entries = new ArrayList<>();
+        /** The key is a {@link SignedTree} or a {@link SignedRoot}. */
+        final Map<Object, Entry> latestBySigners = new IdentityHashMap<>();
+
+        void addVotes(List<Vote> votes, int spendIndex) {
+            if (votes instanceof VoteList shared) {
+                shared.forEachLeaf((signed, leaf) -> addLeaf(signed, signed.tree(), signed.roots(), leaf, spendIndex));
+            } else {
+                for (Vote vote : votes) {
+                    addLeaf(vote.root(), vote.root().tree(), List.of(vote.root()), vote.leafIndex(), spendIndex);
+                }
+            }
         }
 
-        BitSet findLeaves() {
-            BitSet leaves = new BitSet(spendIndexByLeaf.length);
-            for (int leaf = 0; leaf < spendIndexByLeaf.length; leaf++) {
-                leaves.set(leaf, spendIndexByLeaf[leaf] != NO_SPEND);
+        private void addLeaf(Object signers, VoteTree tree, List<SignedRoot> roots, int leafIndex, int spendIndex) {
+            Entry entry = latestBySigners.get(signers);
+            // A leaf names one spend, so a spend that is listed twice repeats the root.
+            if (entry == null || entry.spendIndexByLeaf[leafIndex] != Entry.NO_SPEND) {
+                entry = new Entry(tree, roots);
+                latestBySigners.put(signers, entry);
+                entries.add(entry);
             }
-            return leaves;
+            entry.spendIndexByLeaf[leafIndex] = spendIndex;
         }
+    }
+
+    /** Returns the entries of {@code votesBySpend}, of which adjacent ones with the same tree and spends are merged. */
+    private static List<Entry> groupByTree(List<List<Vote>> votesBySpend) {
+        var collector = new EntryCollector();
+        for (int spendIndex = 0; spendIndex < votesBySpend.size(); spendIndex++) {
+            collector.addVotes(votesBySpend.get(spendIndex), spendIndex);
+        }
+        List<Entry> merged = new ArrayList<>();
+        for (Entry entry : collector.entries) {
+            if (!merged.isEmpty() && merged.getLast().hasSameTree(entry)) {
+                merged.getLast().roots.addAll(entry.roots);
+            } else {
+                merged.add(entry);
+            }
+        }
+        Arguments.requireInRange("signed root count", countRoots(merged), 0, MAX_ROOTS);
+        return merged;
+    }
+
+    private static int countRoots(List<Entry> entries) {
+        return entries.stream().mapToInt(entry -> entry.roots.size()).sum();
     }
 
     static void write(ByteWriter writer, List<List<Vote>> votesBySpend) {
-        List<Entry> entries = groupByRoot(votesBySpend);
-        Arguments.requireInRange("signed root count", entries.size(), 0, MAX_ROOTS);
-        writer.writeVarint(entries.size());
-        Entry previous = null;
-        int treeStart = 0;
-        int treeLength = 0;
+        List<Entry> entries = groupByTree(votesBySpend);
+        writer.writeVarint(countRoots(entries));
         for (Entry entry : entries) {
-            writer.write(entry.root.operator()).write(entry.root.signature());
-            if (previous != null && entry.hasSameTree(previous)) {
-                writer.writeRaw(writer.getBuffer(), treeStart, treeLength);
-            } else {
-                treeStart = writer.size();
-                entry.root
-                        .tree()
-                        .writePruned(
-                                writer, entry.findLeaves(), leaf -> writer.writeVarint(entry.spendIndexByLeaf[leaf]));
-                treeLength = writer.size() - treeStart;
+            int treeStart = 0;
+            int treeLength = 0;
+            for (SignedRoot root : entry.roots) {
+                writer.write(root.operator()).write(root.signature());
+                if (treeLength > 0) {
+                    writer.writeRaw(writer.getBuffer(), treeStart, treeLength);
+                } else {
+                    treeStart = writer.size();
+                    entry.tree.writePruned(writer, entry.spendIndexByLeaf, /* hasRuns= */ false);
+                    treeLength = writer.size() - treeStart;
+                }
             }
-            previous = entry;
         }
     }
 
-    private static List<Entry> groupByRoot(List<List<Vote>> votesBySpend) {
-        List<Entry> entries = new ArrayList<>();
-        Map<SignedRoot, Entry> latestByRoot = new HashMap<>();
-        for (int spendIndex = 0; spendIndex < votesBySpend.size(); spendIndex++) {
-            for (Vote vote : votesBySpend.get(spendIndex)) {
-                Entry entry = latestByRoot.get(vote.root());
-                // A leaf names one spend, so a spend that is listed twice repeats the root.
-                if (entry == null || entry.spendIndexByLeaf[vote.leafIndex()] != Entry.NO_SPEND) {
-                    entry = new Entry(vote.root());
-                    latestByRoot.put(vote.root(), entry);
-                    entries.add(entry);
-                }
-                entry.spendIndexByLeaf[vote.leafIndex()] = spendIndex;
-            }
+    static void writeCompact(ByteWriter writer, List<List<Vote>> votesBySpend) {
+        List<Entry> entries = groupByTree(votesBySpend);
+        Map<PublicKey, Integer> operatorIndexes = new LinkedHashMap<>();
+        for (Entry entry : entries) {
+            entry.roots.forEach(root -> operatorIndexes.putIfAbsent(root.operator(), operatorIndexes.size()));
         }
-        return entries;
+        writer.writeList(List.copyOf(operatorIndexes.keySet())).writeVarint(entries.size());
+        for (Entry entry : entries) {
+            writer.writeVarint(entry.roots.size());
+            for (SignedRoot root : entry.roots) {
+                writer.writeVarint(operatorIndexes.getOrDefault(root.operator(), -1))
+                        .write(root.signature());
+            }
+            entry.tree.writePruned(writer, entry.spendIndexByLeaf, /* hasRuns= */ true);
+        }
     }
 
     /** Returns the votes of each spend in {@code spendIds}. */
     static List<List<Vote>> read(ByteReader reader, List<Hash> spendIds) {
-        List<List<Vote>> votesBySpend = new ArrayList<>(spendIds.size());
-        for (int index = 0; index < spendIds.size(); index++) {
-            votesBySpend.add(new ArrayList<>(5));
-        }
-        List<List<Vote>> votesByLeaf = new ArrayList<>();
+        var decoder = new VoteDecoder(spendIds, /* hasRuns= */ false);
         int rootCount = reader.readCount("signed root count", MAX_ROOTS);
-        VoteTree tree = null;
+        List<Signer> signers = new ArrayList<>();
         int treeStart = 0;
         int treeLength = 0;
+        VoteTree tree = null;
         for (int rootIndex = 0; rootIndex < rootCount; rootIndex++) {
-            PublicKey operator = PublicKey.readFrom(reader);
-            Signature signature = Signature.readFrom(reader);
+            var signer = new Signer(PublicKey.readFrom(reader), Signature.readFrom(reader));
             if (tree == null || !reader.skipIfRepeated(treeStart, treeLength)) {
+                if (tree != null) {
+                    decoder.addVotes(tree, signers);
+                    signers.clear();
+                }
                 treeStart = reader.getPosition();
-                votesByLeaf.clear();
-                tree = VoteTree.readFrom(reader, () -> {
-                    int spendIndex = reader.readBoundedInt("spend index", spendIds.size() - 1);
-                    votesByLeaf.add(votesBySpend.get(spendIndex));
-                    return spendIds.get(spendIndex);
-                });
+                tree = decoder.readTree(reader);
                 treeLength = reader.getPosition() - treeStart;
             }
-            SignedRoot root = new SignedRoot(operator, tree, signature);
-            for (int leafIndex = 0; leafIndex < votesByLeaf.size(); leafIndex++) {
-                List<Vote> votes = votesByLeaf.get(leafIndex);
-                votes.add(root.getVote(leafIndex));
-                Arguments.requireInRange("vote count", votes.size(), 1, Certificate.MAX_VOTES);
+            signers.add(signer);
+        }
+        if (tree != null) {
+            decoder.addVotes(tree, signers);
+        }
+        return decoder.votesBySpend;
+    }
+
+    /** Like {@link #read}, for the output of {@link #writeCompact}. */
+    static List<List<Vote>> readCompact(ByteReader reader, List<Hash> spendIds) {
+        var decoder = new VoteDecoder(spendIds, /* hasRuns= */ true);
+        List<PublicKey> operators = reader.readList("operator count", MAX_ROOTS, PublicKey::readFrom);
+        int treeCount = reader.readCount("tree count", MAX_ROOTS);
+        int rootCount = 0;
+        for (int treeIndex = 0; treeIndex < treeCount; treeIndex++) {
+            List<Signer> signers = reader.readList(
+                    "signer count",
+                    MAX_ROOTS - rootCount,
+                    _ -> new Signer(
+                            operators.get(reader.readBoundedInt("operator index", operators.size() - 1)),
+                            Signature.readFrom(reader)));
+            rootCount += signers.size();
+            decoder.addVotes(decoder.readTree(reader), signers);
+        }
+        return decoder.votesBySpend;
+    }
+
+    private record Signer(PublicKey operator, Signature signature) {}
+
+    private static final class VoteDecoder {
+        final List<Hash> spendIds;
+        final boolean hasRuns;
+        final List<List<Vote>> votesBySpend;
+        /** The spend of each leaf of the tree that was read last. */
+        int[] spendIndexes = new int[16];
+
+        int leafCount;
+
+        VoteDecoder(List<Hash> spendIds, boolean hasRuns) {
+            this.spendIds = spendIds;
+            this.hasRuns = hasRuns;
+            votesBySpend = new ArrayList<>(Collections.nCopies(spendIds.size(), List.of()));
+        }
+
+        VoteTree readTree(ByteReader reader) {
+            leafCount = 0;
+            return VoteTree.readFrom(reader, spendIds, hasRuns, spendIndex -> {
+                if (leafCount == spendIndexes.length) {
+                    spendIndexes = Arrays.copyOf(spendIndexes, 4 * leafCount);
+                }
+                spendIndexes[leafCount++] = spendIndex;
+            });
+        }
+
+        /** Requires that {@code tree} was read last. */
+        void addVotes(VoteTree tree, List<Signer> signers) {
+            var signedTree = new SignedTree(
+                    tree,
+                    signers.stream()
+                            .map(signer -> new SignedRoot(signer.operator, tree, signer.signature))
+                            .toList());
+            for (int leaf = 0; leaf < leafCount; leaf++) {
+                votesBySpend.set(
+                        spendIndexes[leaf], VoteList.append(votesBySpend.get(spendIndexes[leaf]), signedTree, leaf));
             }
         }
-        return votesBySpend;
     }
 }

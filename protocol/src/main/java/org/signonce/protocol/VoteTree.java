@@ -1,10 +1,8 @@
 package org.signonce.protocol;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -23,14 +21,24 @@ public final class VoteTree {
     static final int BRANCH_TAG = 0;
     static final int PRUNED_TAG = 1;
     static final int LEAF_TAG = 2;
+    static final int RUN_TAG = 3;
 
-    /** A subtree that holds the leaves {@code [firstLeaf, endLeaf)}. Only a branch has children. */
+    /**
+     * A subtree that holds the leaves {@code [firstLeaf, endLeaf)}. Only a branch has children.
+     *
+     * @param isComplete whether nothing in it is pruned, and it has the shape that {@link #build} gives its leaves
+     */
     private record Node(
             Hash hash,
             int firstLeaf,
             int endLeaf,
+            boolean isComplete,
             @Nullable Node left,
-            @Nullable Node right) {}
+            @Nullable Node right) {
+        int countLeaves() {
+            return endLeaf - firstLeaf;
+        }
+    }
 
     private final NetworkId networkId;
     private final List<Hash> spendIds;
@@ -52,7 +60,7 @@ public final class VoteTree {
         if (endLeaf - firstLeaf == 1) {
             return createLeaf(networkId, spendIds, firstLeaf);
         }
-        int middle = firstLeaf + Integer.highestOneBit(endLeaf - firstLeaf - 1);
+        int middle = firstLeaf + countLeftLeaves(endLeaf - firstLeaf);
         return createBranch(
                 networkId,
                 buildNode(networkId, spendIds, firstLeaf, middle),
@@ -60,57 +68,97 @@ public final class VoteTree {
     }
 
     private static Node createLeaf(NetworkId networkId, List<Hash> spendIds, int leafIndex) {
-        return new Node(MerkleTree.hashLeaf(networkId, spendIds.get(leafIndex)), leafIndex, leafIndex + 1, null, null);
+        return new Node(
+                MerkleTree.hashLeaf(networkId, spendIds.get(leafIndex)), leafIndex, leafIndex + 1, true, null, null);
     }
 
     private static Node createBranch(NetworkId networkId, Node left, Node right) {
+        boolean isComplete = left.isComplete
+                && right.isComplete
+                && left.countLeaves() == countLeftLeaves(right.endLeaf - left.firstLeaf);
         return new Node(
-                MerkleTree.hashNode(networkId, left.hash, right.hash), left.firstLeaf, right.endLeaf, left, right);
+                MerkleTree.hashNode(networkId, left.hash, right.hash),
+                left.firstLeaf,
+                right.endLeaf,
+                isComplete,
+                left,
+                right);
     }
 
-    /** Reads a pruned tree. {@code leafReader} reads one leaf's reference and returns the spend ID that it names. */
-    static VoteTree readFrom(ByteReader reader, Supplier<Hash> leafReader) {
-        List<Hash> spendIds = new ArrayList<>();
-        return new VoteTree(reader.getNetworkId(), spendIds, readNode(reader, leafReader, spendIds, 0));
+    /** Returns the size of the left subtree of a complete tree with at least two leaves. */
+    static int countLeftLeaves(int leafCount) {
+        return Integer.highestOneBit(leafCount - 1);
     }
 
-    private static Node readNode(ByteReader reader, Supplier<Hash> leafReader, List<Hash> spendIds, int depth) {
-        int tag = reader.readByte();
-        if (tag == LEAF_TAG) {
-            spendIds.add(leafReader.get());
-            return createLeaf(reader.getNetworkId(), spendIds, spendIds.size() - 1);
-        }
-        if (tag == PRUNED_TAG && depth > 0) {
-            return new Node(Hash.readFrom(reader), spendIds.size(), spendIds.size(), null, null);
-        }
-        if (tag != BRANCH_TAG || depth == MAX_DEPTH) {
-            throw new DecodeException("vote tree tag %d is invalid at depth %d".formatted(tag, depth));
-        }
-        Node left = readNode(reader, leafReader, spendIds, depth + 1);
-        Node right = readNode(reader, leafReader, spendIds, depth + 1);
-        if (left.firstLeaf == right.endLeaf) {
-            throw new DecodeException("vote tree has a branch without leaves");
-        }
-        return createBranch(reader.getNetworkId(), left, right);
+    /**
+     * Reads a pruned tree whose leaves are among {@code messageSpendIds}, and passes the index of each leaf's spend to
+     * {@code onLeaf}. Only a compact message {@code hasRuns}.
+     */
+    static VoteTree readFrom(ByteReader reader, List<Hash> messageSpendIds, boolean hasRuns, IntConsumer onLeaf) {
+        var decoder = new Decoder(reader, messageSpendIds, hasRuns, onLeaf, new ArrayList<>());
+        return new VoteTree(reader.getNetworkId(), decoder.leaves, decoder.readNode(0));
     }
 
-    /** Writes the tree pruned to {@code keptLeaves}; {@code leafWriter} writes the reference of a leaf index. */
-    void writePruned(ByteWriter writer, BitSet keptLeaves, IntConsumer leafWriter) {
-        writeNode(writer, root, keptLeaves, leafWriter);
+    private record Decoder(
+            ByteReader reader, List<Hash> messageSpendIds, boolean hasRuns, IntConsumer onLeaf, List<Hash> leaves) {
+        Node readNode(int depth) {
+            int tag = reader.readByte();
+            if (tag == LEAF_TAG || (tag == RUN_TAG && hasRuns)) {
+                int firstIndex = reader.readBoundedInt("spend index", messageSpendIds.size() - 1);
+                int maxCount = Math.min(messageSpendIds.size() - firstIndex, 1 << (MAX_DEPTH - depth));
+                int count = tag == LEAF_TAG ? 1 : reader.readBoundedInt("run length", maxCount);
+                Arguments.requirePositive("run length", count);
+                for (int spendIndex = firstIndex; spendIndex < firstIndex + count; spendIndex++) {
+                    leaves.add(messageSpendIds.get(spendIndex));
+                    onLeaf.accept(spendIndex);
+                }
+                Arguments.requireInRange("leaf count", leaves.size(), 1, 1 << MAX_DEPTH);
+                return buildNode(reader.getNetworkId(), leaves, leaves.size() - count, leaves.size());
+            }
+            if (tag == PRUNED_TAG && depth > 0) {
+                return new Node(Hash.readFrom(reader), leaves.size(), leaves.size(), false, null, null);
+            }
+            if (tag != BRANCH_TAG || depth == MAX_DEPTH) {
+                throw new DecodeException("vote tree tag %d is invalid at depth %d".formatted(tag, depth));
+            }
+            Node left = readNode(depth + 1);
+            Node right = readNode(depth + 1);
+            if (left.firstLeaf == right.endLeaf) {
+                throw new DecodeException("vote tree has a branch without leaves");
+            }
+            return createBranch(reader.getNetworkId(), left, right);
+        }
     }
 
-    private static void writeNode(ByteWriter writer, Node node, BitSet keptLeaves, IntConsumer leafWriter) {
-        int nextKeptLeaf = keptLeaves.nextSetBit(node.firstLeaf);
-        if (nextKeptLeaf < 0 || nextKeptLeaf >= node.endLeaf) {
+    /** Writes the tree pruned to the leaves whose entry in {@code spendIndexByLeaf} is not negative. */
+    void writePruned(ByteWriter writer, int[] spendIndexByLeaf, boolean hasRuns) {
+        writeNode(writer, root, spendIndexByLeaf, hasRuns);
+    }
+
+    private static void writeNode(ByteWriter writer, Node node, int[] spendIndexByLeaf, boolean hasRuns) {
+        int keptLeaf = node.firstLeaf;
+        while (keptLeaf < node.endLeaf && spendIndexByLeaf[keptLeaf] < 0) {
+            keptLeaf++;
+        }
+        if (keptLeaf == node.endLeaf) {
             writer.writeByte(PRUNED_TAG).write(node.hash);
-        } else if (node.left != null && node.right != null) {
-            writer.writeByte(BRANCH_TAG);
-            writeNode(writer, node.left, keptLeaves, leafWriter);
-            writeNode(writer, node.right, keptLeaves, leafWriter);
+        } else if (node.left == null || node.right == null) {
+            writer.writeByte(LEAF_TAG).writeVarint(spendIndexByLeaf[keptLeaf]);
+        } else if (hasRuns && keptLeaf == node.firstLeaf && isRun(node, spendIndexByLeaf)) {
+            writer.writeByte(RUN_TAG).writeVarint(spendIndexByLeaf[keptLeaf]).writeVarint(node.countLeaves());
         } else {
-            writer.writeByte(LEAF_TAG);
-            leafWriter.accept(node.firstLeaf);
+            writer.writeByte(BRANCH_TAG);
+            writeNode(writer, node.left, spendIndexByLeaf, hasRuns);
+            writeNode(writer, node.right, spendIndexByLeaf, hasRuns);
         }
+    }
+
+    private static boolean isRun(Node node, int[] spendIndexByLeaf) {
+        int leaf = node.firstLeaf + 1;
+        while (leaf < node.endLeaf && spendIndexByLeaf[leaf] == spendIndexByLeaf[leaf - 1] + 1) {
+            leaf++;
+        }
+        return node.isComplete && leaf == node.endLeaf;
     }
 
     public NetworkId getNetworkId() {

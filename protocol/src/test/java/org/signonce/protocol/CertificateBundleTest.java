@@ -2,14 +2,20 @@ package org.signonce.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.MerklePath;
 import org.signonce.protocol.crypto.MerkleTree;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.Signature;
 import org.signonce.protocol.crypto.SigningKey;
 
 class CertificateBundleTest {
@@ -27,16 +33,22 @@ class CertificateBundleTest {
                 .limit(3)
                 .map(key -> SignedRoot.sign(tree, key))
                 .toList();
+        var signedTree = new SignedTree(tree, roots);
+        boolean isShared = network.random.nextBoolean();
         return IntStream.range(0, count)
                 .mapToObj(index -> new Certificate(
                         payments.get(index).signedSpend(),
-                        roots.stream().map(root -> root.getVote(index)).toList()))
+                        isShared
+                                ? VoteList.of(signedTree, index)
+                                : roots.stream()
+                                        .map(root -> root.getVote(index))
+                                        .toList()))
                 .toList();
     }
 
     private List<Certificate> encodeAndDecode(List<Certificate> certificates) {
         return CertificateBundle.CODEC
-                .decode(network.networkId, new CertificateBundle(certificates).encode())
+                .decode(network.networkId, new CertificateBundle(certificates, network.random.nextBoolean()).encode())
                 .certificates();
     }
 
@@ -86,6 +98,119 @@ class CertificateBundleTest {
                 .sum();
         assertThat(new CertificateBundle(certificates).encode().length - spendBytes)
                 .isLessThan(16 * 128);
+    }
+
+    @Test
+    void storesAWholeTreeInACompactBundleInConstantSpace() {
+        List<Certificate> certificates = certifyTogether(1000);
+        int spendBytes = certificates.stream()
+                .mapToInt(certificate -> certificate.signedSpend().encode().length)
+                .sum();
+        assertThat(new CertificateBundle(certificates, true).encode().length - spendBytes)
+                .isLessThan(3 * (PublicKey.BYTES + Signature.BYTES) + 16);
+    }
+
+    /** Each operator votes for one of a few random subsets of the spends, and each bundle holds some of the certificates. */
+    @Test
+    void bothEncodingsAndTheScannerAgreeWithTheVotesThatWereCast() {
+        for (int round = 0; round < 300; round++) {
+            List<SignedSpend> spends = certifyTogether(1 + network.random.nextInt(40)).stream()
+                    .map(Certificate::signedSpend)
+                    .toList();
+            List<VoteTree> trees = Stream.generate(() -> VoteTree.build(
+                            network.networkId,
+                            selectSome(spends).stream().map(SignedSpend::id).toList()))
+                    .limit(1 + network.random.nextInt(3))
+                    .toList();
+            Map<Hash, List<Vote>> votesBySpend = new HashMap<>();
+            Map<Hash, Long> expectedVoters = new HashMap<>();
+            for (SigningKey key : network.operatorKeys) {
+                SignedRoot root = SignedRoot.sign(trees.get(network.random.nextInt(trees.size())), key);
+                for (int leaf = 0; leaf < root.tree().getLeafCount(); leaf++) {
+                    Hash spendId = root.tree().getSpendId(leaf);
+                    votesBySpend
+                            .computeIfAbsent(spendId, _ -> new ArrayList<>())
+                            .add(root.getVote(leaf));
+                    expectedVoters.merge(spendId, getMask(key.getPublicKey()), Long::sum);
+                }
+            }
+            List<Certificate> certificates = spends.stream()
+                    .map(spend -> new Certificate(spend, votesBySpend.getOrDefault(spend.id(), List.of())))
+                    .toList();
+            for (int hop = 0; hop < 3; hop++) {
+                boolean isCompact = network.random.nextBoolean();
+                byte[] encoded = new CertificateBundle(selectSome(certificates), isCompact).encode();
+                certificates = CertificateBundle.CODEC
+                        .decode(network.networkId, encoded)
+                        .certificates();
+                long[] scannedVoters = new ByteReader(network.networkId, encoded)
+                        .readFully(reader -> VoterScanner.scanVoters(
+                                reader,
+                                isCompact,
+                                CertificateBundle.readSpends(reader).size(),
+                                this::getMask));
+                for (int index = 0; index < certificates.size(); index++) {
+                    Certificate certificate = certificates.get(index);
+                    long expected = expectedVoters.getOrDefault(certificate.id(), 0L);
+                    assertThat(certificate.findVoters(network.committee).bits()).isEqualTo(expected);
+                    assertThat(scannedVoters[index]).isEqualTo(expected);
+                    assertThat(certificate.votes())
+                            .hasSize(Long.bitCount(expected))
+                            .allMatch(vote -> vote.verify() && vote.spendId().equals(certificate.id()));
+                }
+            }
+        }
+    }
+
+    @Test
+    void yieldsEvidenceFromCompactBundles() {
+        Certificate first = decodeCompact(certifyTogether(9)).get(4);
+        Certificate second = decodeCompact(certifyTogether(6)).get(4);
+        assertThat(Evidence.extract(first, second))
+                .hasSize(3)
+                .allMatch(evidence -> Evidence.CODEC
+                        .decode(network.networkId, evidence.encode())
+                        .verify());
+    }
+
+    @Test
+    void neverAcceptsAllCertificatesOfACompactBundleWithAFlippedBit() {
+        SpendValidator validator = new SpendValidator(network.parameters);
+        byte[] encoded = new CertificateBundle(certifyTogether(7).subList(0, 5), true).encode();
+        for (int index = 0; index < encoded.length; index++) {
+            byte[] corrupted = encoded.clone();
+            corrupted[index] ^= (byte) (1 << network.random.nextInt(8));
+            List<Certificate> certificates;
+            try {
+                certificates = CertificateBundle.CODEC
+                        .decode(network.networkId, corrupted)
+                        .certificates();
+            } catch (DecodeException expected) {
+                continue;
+            }
+            assertThat(validator.validateCertificates(certificates, id -> network.committee))
+                    .as("byte %d", index)
+                    .anyMatch(refusal -> refusal != null);
+        }
+    }
+
+    private List<Certificate> decodeCompact(List<Certificate> certificates) {
+        return CertificateBundle.CODEC
+                .decode(network.networkId, new CertificateBundle(certificates, true).encode())
+                .certificates();
+    }
+
+    private long getMask(PublicKey operator) {
+        return 1L << network.committee.operators().indexOf(operator);
+    }
+
+    /** Keeps the order and the first value. */
+    private <T> List<T> selectSome(List<T> values) {
+        int omittedPercent = List.of(0, 5, 50).get(network.random.nextInt(3));
+        return IntStream.range(0, values.size())
+                .filter(index -> index == 0 || network.random.nextInt(100) >= omittedPercent)
+                .mapToObj(values::get)
+                .toList();
     }
 
     @Test

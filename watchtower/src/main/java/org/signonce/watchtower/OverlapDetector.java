@@ -235,7 +235,10 @@ final class OverlapDetector {
     private ScannedBundle scanBundle(byte[] encodedBundle) {
         return new ByteReader(networkId, encodedBundle).readFully(reader -> {
             List<SignedSpend> spends = CertificateBundle.readSpends(reader);
-            return new ScannedBundle(spends, VoterScanner.scanVoters(reader, spends.size(), operators::getMask));
+            return new ScannedBundle(
+                    spends,
+                    VoterScanner.scanVoters(
+                            reader, CertificateBundle.isCompact(encodedBundle), spends.size(), operators::getMask));
         });
     }
 
