@@ -9,7 +9,7 @@ import org.signonce.runtime.rpc.Network;
  *
  * @param maxQueuedSpends the number of spends awaiting validation, or one shard's replication, at which more are refused
  * @param maxQueueDelayMillis how long a request may await validation before it is refused
- * @param batchIntervalMicros the least time between two validation batches that are not full; each batch is one commit
+ * @param batchIntervalMicros the longest time for which a request waits for those of other connections, to share one commit
  * @param validationParallelism the largest number of batches that are validated at the same time
  * @param replicationTimeoutMillis how long a primary waits for a backup
  * @param pageBytes the size of one page of a copy or checkpoint, which bounds the delay that either adds to a vote

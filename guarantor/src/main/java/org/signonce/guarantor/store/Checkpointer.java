@@ -13,8 +13,16 @@ import org.signonce.runtime.metrics.Counter;
  */
 public final class Checkpointer {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
-    /** Checkpoints then double the bytes written, and a restart reads two to three times the table. */
-    private static final int LOG_TO_TABLE_RATIO = 2;
+    /** Checkpoints then about double the bytes written, and a restart reads at most three times the table. */
+    private static final double MIN_LOG_TO_TABLE_RATIO = 1.5;
+
+    /** The threshold is multiplied by a random factor up to this. All nodes log the same votes, and would otherwise start together. */
+    private static final double MAX_JITTER_FACTOR = 4.0 / 3;
+
+    /** The log is deleted in parts of this size, because no commit runs during a deletion. */
+    private static final long DELETION_BYTES = 32 << 20;
+
+    private static final Duration DELETION_INTERVAL = Duration.ofMillis(50);
 
     private final Environment environment;
     private final LockStore store;
@@ -32,14 +40,19 @@ public final class Checkpointer {
     }
 
     public void start() {
+        awaitThreshold(environment.getRandom().nextDouble(1, MAX_JITTER_FACTOR));
+    }
+
+    private void awaitThreshold(double jitterFactor) {
         environment.schedule(CHECK_INTERVAL, () -> {
-            long logBytes = store.getLogBytes();
+            double thresholdBytes = Math.max(
+                    (double) config.checkpointMinLogBytes(),
+                    MIN_LOG_TO_TABLE_RATIO * (double) store.getTable().estimatePageBytes());
             if (damagedPosition >= store.getLog().getStartPosition()
-                    || (logBytes > config.checkpointMinLogBytes()
-                            && logBytes > LOG_TO_TABLE_RATIO * store.getTable().estimatePageBytes())) {
+                    || store.getLogBytes() > jitterFactor * thresholdBytes) {
                 writePage(store.getLog().getEndPosition(), ScanCursor.START);
             } else {
-                start();
+                awaitThreshold(jitterFactor);
             }
         });
     }
@@ -72,12 +85,20 @@ public final class Checkpointer {
     private void finishCheckpoint(long startPosition) {
         store.write(
                 new LogEntry.Checkpoint(startPosition, store.getFloorMillis(), List.copyOf(store.getInstallRecords())));
-        store.awaitDurable(() -> {
-            if (!stopped) {
-                store.getLog().deleteBefore(startPosition);
-                checkpointCounter.increment();
-                start();
-            }
-        });
+        store.awaitDurable(() -> deleteLog(store.getLog().getStartPosition(), startPosition));
+    }
+
+    private void deleteLog(long fromPosition, long toPosition) {
+        if (stopped) {
+            return;
+        }
+        long position = Math.min(fromPosition + DELETION_BYTES, toPosition);
+        store.getLog().deleteBefore(position);
+        if (position < toPosition) {
+            environment.schedule(DELETION_INTERVAL, () -> deleteLog(position, toPosition));
+        } else {
+            checkpointCounter.increment();
+            start();
+        }
     }
 }

@@ -17,7 +17,6 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.VoteRequest;
-import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 
 /**
@@ -51,19 +50,20 @@ final class ValidationQueue {
     private final GuarantorConfig config;
     private final NetworkParameters parameters;
     private final SpendValidator validator;
+    private final ArrivalWindow window;
     /** The connections with waiting requests, in the order of their turns. */
     private final LinkedHashMap<Long, Client> clients = new LinkedHashMap<>();
 
     private int queuedSpendCount;
     private int runningBatchCount;
-    private boolean intervalElapsed = true;
-    private Cancellable intervalTimer = Cancellable.NONE;
 
     ValidationQueue(Environment environment, GuarantorConfig config, NetworkParameters parameters) {
         this.environment = environment;
         this.config = config;
         this.parameters = parameters;
         this.validator = new SpendValidator(parameters);
+        this.window = new ArrivalWindow(
+                environment, Duration.ofNanos(config.batchIntervalMicros() * 1_000L), this::startBatches);
     }
 
     /** Queues {@code payments} if the connection would then hold at most half of the space that the others leave. */
@@ -79,6 +79,7 @@ final class ValidationQueue {
         client.requests.add(new Request(payments, markRequest, environment.getMonotonicMillis(), callback));
         client.spendCount += payments.size();
         queuedSpendCount += payments.size();
+        window.recordArrival(connectionId);
         startBatches();
     }
 
@@ -89,8 +90,7 @@ final class ValidationQueue {
     private void startBatches() {
         while (!clients.isEmpty()
                 && runningBatchCount < config.validationParallelism()
-                && (intervalElapsed || queuedSpendCount >= TARGET_BATCH_SPENDS)) {
-            restartInterval();
+                && (!window.isOpen() || queuedSpendCount >= TARGET_BATCH_SPENDS)) {
             List<Request> requests = new ArrayList<>();
             List<Payment> payments = new ArrayList<>();
             long oldestArrivalMillis = environment.getMonotonicMillis() - config.maxQueueDelayMillis();
@@ -106,16 +106,6 @@ final class ValidationQueue {
             runningBatchCount++;
             environment.offload(() -> validateRequests(requests, payments), results -> finishBatch(requests, results));
         }
-    }
-
-    /** Spaces batches under load: a commit costs as much as dozens of votes, whatever its size. */
-    private void restartInterval() {
-        intervalTimer.cancel();
-        intervalElapsed = false;
-        intervalTimer = environment.schedule(Duration.ofNanos(config.batchIntervalMicros() * 1_000L), () -> {
-            intervalElapsed = true;
-            startBatches();
-        });
     }
 
     private List<Result> validateRequests(List<Request> requests, List<Payment> payments) {
