@@ -5,7 +5,11 @@ import { selectHomeGroup } from "./payment-id-home.js";
 import { computeBackoffMillis, sleepInBackground } from "./retry.js";
 import { CallError, type Endpoint } from "./transport.js";
 
+/** The most gateways to which one payment is sent. */
 export const KEPT_GATEWAYS = 3;
+const STANDBY_COUNT = 2;
+/** Standbys whose round trips differ by less share the traffic of a failed gateway, so that no single site gets all of it. */
+const STANDBY_TOLERANCE_MILLIS = 25;
 /** Gateways whose round trips differ by less are equally near. */
 const ROUND_TRIP_TOLERANCE_MILLIS = 5;
 /** The first sample includes the handshake, and any may include a queue. */
@@ -45,18 +49,25 @@ export type GatewayConnections = {
 };
 
 /**
- * Chooses a client's gateways. It keeps three near ones, and uses the others only while all three fail. Gateways that
- * are equally near divide the key space, so that each one's batches go to few shards.
+ * Chooses a client's gateways. Each gateway group serves one lane, which is an equal part of the key space. The client
+ * keeps the nearest member of every group, and a further member of two groups as standbys, which forward a payment to its
+ * lane within their own site. It uses further gateways only while all kept ones fail. With a single group, the members
+ * that are equally near divide the key space.
  */
 export class GatewayRouter {
   readonly #groups: Endpoint[][];
   readonly #links: Link[];
-  /** Spreads clients evenly where more than `KEPT_GATEWAYS` are near. */
+  readonly #linksByGroup: Link[][];
+  /** The members of each are in a random order. */
+  readonly #standbyGroups: Link[][];
+  /** Spreads clients evenly over gateways that are equally near. */
   readonly #selectionOffset = Math.random();
   /** By the list of a retry loop's failed gateways, when it was last empty. */
   readonly #startMillisByLoop = new WeakMap<Endpoint[], number>();
-  #preferredLinks: Link[] = [];
-  #otherLinks: Link[] = [];
+  /** One link for each equal part of the key space. */
+  #laneLinks: Link[] = [];
+  #standbyLinks: Link[] = [];
+  #furtherLinks: Link[] = [];
   #lastUseMillis = performance.now();
   #isProbingAll = false;
   #isStopped = false;
@@ -67,7 +78,7 @@ export class GatewayRouter {
     readonly connections: GatewayConnections,
   ) {
     this.#groups = network.getGatewayGroups(acquirer);
-    this.#links = this.#groups.flatMap((group) =>
+    this.#linksByGroup = this.#groups.map((group) =>
       group.map((endpoint) => ({
         endpoint,
         group,
@@ -80,32 +91,40 @@ export class GatewayRouter {
         isFailureForgotten: false,
       })),
     );
+    this.#links = this.#linksByGroup.flat();
+    this.#standbyGroups = shuffle(this.#linksByGroup).slice(0, STANDBY_COUNT).map(shuffle);
     this.#orderLinks();
   }
 
   /** Returns the best gateway that is not in `excluded`. */
   selectGateway(subject: Partitioned, excluded: readonly Endpoint[]): Endpoint | undefined {
-    return this.#selectAmong(this.#listEligibleLinks(), subject, excluded);
+    return this.#selectAmong(this.#haveKeptLinksFailed() ? this.#furtherLinks : [], subject, excluded);
   }
 
-  #selectAmong(candidates: Link[], subject: Partitioned, excluded: readonly Endpoint[]): Endpoint | undefined {
+  #selectAmong(furtherLinks: Link[], subject: Partitioned, excluded: readonly Endpoint[]): Endpoint | undefined {
     this.#lastUseMillis = performance.now();
-    const preferred = this.#preferredLinks;
-    const links = [
-      ...rotateLeft(preferred, this.network.computeRangeIndex(subject, preferred.length)),
-      ...candidates.slice(preferred.length),
-    ];
+    const keptLinks = this.#sortKeptLinks(subject);
     // Within one state, an open connection counts most, and then a group of which no member has failed.
-    return links
+    return [...keptLinks, ...furtherLinks]
       .map(({ endpoint, group, state }, index) => ({
         endpoint,
         cost:
           STATE_COSTS[state] +
-          (index < KEPT_GATEWAYS ? 0 : 2) +
-          Number(excluded.some((other) => group.includes(other))),
+          (index < keptLinks.length ? 0 : 2 + Number(excluded.some((other) => group.includes(other)))),
       }))
       .sort((first, second) => first.cost - second.cost)
       .find(({ endpoint }) => !excluded.includes(endpoint))?.endpoint;
+  }
+
+  /** With several groups the lanes' links alternate with the standbys, so that the second attempt has another site and another group. */
+  #sortKeptLinks(subject: Partitioned): Link[] {
+    const links = rotateLeft(this.#laneLinks, this.network.computeRangeIndex(subject, this.#laneLinks.length));
+    const standbys = [...this.#standbyLinks];
+    if (this.#groups.length > 1 && standbys[0]?.group === links[0]?.group) standbys.reverse();
+    for (const [index, standby] of standbys.entries()) {
+      links.splice(this.#groups.length === 1 ? links.length : 2 * index + 1, 0, standby);
+    }
+    return links;
   }
 
   /** Returns the best gateway that is not in `failed`. Once all have failed, it empties `failed` and starts over. */
@@ -114,7 +133,7 @@ export class GatewayRouter {
     if (links.every(({ endpoint }) => failed.includes(endpoint))) {
       failed.length = 0;
       // Only payments report failures. A gateway that has answered one meanwhile is overloaded, and probes would add to that.
-      const keptLinks = links.slice(0, KEPT_GATEWAYS);
+      const keptLinks = this.#listKeptLinks();
       const startMillis = this.#startMillisByLoop.get(failed) ?? performance.now();
       if (keptLinks.every(({ lastAnswerMillis }) => lastAnswerMillis <= startMillis)) {
         for (const link of keptLinks) void this.#checkLink(link);
@@ -127,18 +146,20 @@ export class GatewayRouter {
   /** Like `selectNextGateway`, but continues with the distant gateways, even if the near ones still take payments. */
   selectAmongAll(subject: Partitioned, failed: Endpoint[]): Endpoint {
     if (this.#links.every(({ endpoint }) => failed.includes(endpoint))) failed.length = 0;
-    return (this.selectGateway(subject, failed) ??
-      this.#selectAmong([...this.#preferredLinks, ...this.#otherLinks], subject, failed)) as Endpoint;
+    return (this.selectGateway(subject, failed) ?? this.#selectAmong(this.#furtherLinks, subject, failed)) as Endpoint;
   }
 
   /**
    * Returns a test for payment IDs whose home is the group of a near and healthy gateway. Without such a gateway it
-   * accepts the group of the nearest healthy one, or else every group.
+   * accepts the group of one healthy gateway, or else every group.
    */
   createHomeFilter(merchant: Hex): (paymentId: PaymentId) => boolean {
     const isHealthy = (link: Link) => link.state === "ready" && !link.isFailureForgotten;
-    const nearLinks = this.#preferredLinks.filter(isHealthy);
-    const links = nearLinks.length > 0 ? nearLinks : this.#otherLinks.filter(isHealthy).slice(0, 1);
+    const nearLinks = listNearLinks(this.#laneLinks).filter(isHealthy);
+    const links =
+      nearLinks.length > 0
+        ? nearLinks
+        : [...this.#listKeptLinks(), ...this.#furtherLinks].filter(isHealthy).slice(0, 1);
     const indexes = new Set(links.map(({ group }) => this.#groups.indexOf(group)));
     const groupCount = this.#groups.length;
     if (indexes.size === 0 || indexes.size === groupCount) return () => true;
@@ -249,43 +270,71 @@ export class GatewayRouter {
   /** Applies new round trips. Once all are known, it disconnects from the other gateways unless a kept one has failed. */
   #selectNearest(): void {
     this.#orderLinks();
-    const links = [...this.#preferredLinks, ...this.#otherLinks];
-    if (!this.#isProbingAll && links.slice(0, KEPT_GATEWAYS).every(({ state }) => state === "ready")) {
-      for (const { endpoint } of links.slice(KEPT_GATEWAYS)) this.connections.closeIdleConnection(endpoint);
+    if (!this.#isProbingAll && this.#listKeptLinks().every(({ state }) => state === "ready")) {
+      for (const { endpoint } of this.#furtherLinks) this.connections.closeIdleConnection(endpoint);
     }
   }
 
-  /** A gateway that has not been measured counts as near. */
   #orderLinks(): void {
-    const nearestMillis = Math.min(...this.#links.map((link) => link.roundTripMillis));
-    const near = this.#links.filter(
-      (link) => link.sampleCount === 0 || link.roundTripMillis - nearestMillis <= ROUND_TRIP_TOLERANCE_MILLIS,
-    );
-    const length = Math.min(KEPT_GATEWAYS, near.length);
-    this.#preferredLinks = Array.from(
-      { length },
-      (_, index) => near[Math.floor(((index + this.#selectionOffset) * near.length) / length)] as Link,
-    );
-    this.#otherLinks = rotateLeft(this.#links, Math.floor(this.#selectionOffset * this.#links.length))
-      .filter((link) => !this.#preferredLinks.includes(link))
+    const hasOneGroup = this.#groups.length === 1;
+    this.#laneLinks = hasOneGroup
+      ? listNearLinks(this.#links)
+      : this.#linksByGroup.map((members) => this.#selectLaneLink(members));
+    const others = rotateLeft(this.#links, Math.floor(this.#selectionOffset * this.#links.length))
+      .filter((link) => !this.#laneLinks.includes(link))
       .sort((first, second) => first.roundTripMillis - second.roundTripMillis);
+    this.#standbyLinks = hasOneGroup
+      ? others
+      : this.#standbyGroups.flatMap((members) =>
+          listNearLinks(
+            members.filter((link) => others.includes(link)),
+            STANDBY_TOLERANCE_MILLIS,
+          ).slice(0, 1),
+        );
+    this.#furtherLinks = others.filter((link) => !this.#standbyLinks.includes(link));
+  }
+
+  /** Of equally near members a client takes the same index in every group, so that its standbys forward to other members. */
+  #selectLaneLink(members: Link[]): Link {
+    const near = listNearLinks(rotateLeft(members, Math.floor(this.#selectionOffset * members.length)));
+    return near.find((link) => link.sampleCount > 0 || link.state === "ready") ?? (near[0] as Link);
+  }
+
+  #listKeptLinks(): Link[] {
+    return [...this.#standbyLinks, ...this.#laneLinks];
   }
 
   #areAllDown(): boolean {
     return this.#listEligibleLinks().every(({ state }) => state === "down");
   }
 
-  /** Returns the kept links, or all once none of those is ready for a reason other than a short silence. */
   #listEligibleLinks(): Link[] {
-    const links = [...this.#preferredLinks, ...this.#otherLinks];
-    const keptLinks = links.slice(0, KEPT_GATEWAYS);
-    const hasFailed = (link: Link) => link.state !== "ready" && performance.now() >= link.silenceDeadlineMillis;
-    return keptLinks.every(hasFailed) ? links : keptLinks;
+    return this.#haveKeptLinksFailed() ? this.#links : this.#listKeptLinks();
+  }
+
+  /** Returns whether each kept link is not ready for a reason other than a short silence. */
+  #haveKeptLinksFailed(): boolean {
+    return this.#listKeptLinks().every(
+      (link) => link.state !== "ready" && performance.now() >= link.silenceDeadlineMillis,
+    );
   }
 
   #getLink(gateway: Endpoint): Link {
     return this.#links.find(({ endpoint }) => endpoint === gateway) as Link;
   }
+}
+
+/** A gateway that has not been measured counts as near. */
+function listNearLinks(links: Link[], toleranceMillis = ROUND_TRIP_TOLERANCE_MILLIS): Link[] {
+  const maxMillis = Math.min(...links.map((link) => link.roundTripMillis)) + toleranceMillis;
+  return links.filter((link) => link.sampleCount === 0 || link.roundTripMillis <= maxMillis);
+}
+
+function shuffle<T>(elements: readonly T[]): T[] {
+  return elements
+    .map((element) => ({ element, rank: Math.random() }))
+    .sort((first, second) => first.rank - second.rank)
+    .map(({ element }) => element);
 }
 
 function rotateLeft<T>(elements: readonly T[], firstIndex: number): T[] {

@@ -7,6 +7,9 @@ import { Network } from "../src/network.js";
 import { CallError, type Endpoint, type ErrorCode, type Transport } from "../src/transport.js";
 import { NETWORK_FILE, waitUntil } from "./fixtures.js";
 
+/** One for each lane, and two standbys. */
+const KEPT_OF_THREE_GROUPS = 5;
+
 /** The gateway with port p is in site p mod 3, and site 1 is 20 ms nearer than the others. The clock is virtual. */
 async function connectToThreeSites(context: TestContext, groupCount: number) {
   let nowMillis = 0;
@@ -51,13 +54,19 @@ test("connecting does not wait for a silent gateway", { timeout: 8_000 }, async 
   assert.ok(!getSelectedPorts(router).has(1));
 });
 
-test("of 24 gateways, three near ones divide the wallets and stay connected", async (context) => {
+test("each of 8 lanes uses its near gateway, and two standbys in other sites stay connected", async (context) => {
   const { router, openPorts } = await connectToThreeSites(context, 8);
-  assert.deepEqual(
-    [...openPorts].map((port) => port % 3),
-    [1, 1, 1],
-  );
-  assert.deepEqual(getSelectedPorts(router), openPorts);
+  const lanePorts = [1, 4, 7, 10, 13, 16, 19, 22];
+  for (let index = 0; index < 64; index++) {
+    const subject = { committeeId: 0, owner: index.toString(16).padStart(64, "0") };
+    const first = router.selectGateway(subject, []) as Endpoint;
+    assert.equal(first.port, lanePorts[router.network.computeRangeIndex(subject, 8)]);
+    const second = router.selectGateway(subject, [first]) as Endpoint;
+    assert.ok(openPorts.has(second.port) && second.port % 3 !== 1);
+  }
+  const standbyPorts = [...openPorts].filter((port) => !lanePorts.includes(port));
+  assert.equal(new Set(standbyPorts.map((port) => Math.floor(port / 3))).size, 2);
+  assert.equal(openPorts.size, 10);
 });
 
 test("another site takes the traffic until the near gateway is back and warm", async (context) => {
@@ -76,11 +85,12 @@ test("another site takes the traffic until the near gateway is back and warm", a
   await waitUntil(() => getSelectedPorts(router).has(1));
 });
 
-test("a fourth gateway is used only after three have been silent for 4 s", async (context) => {
+test("a further gateway is used only after the kept ones have been silent for 4 s", async (context) => {
   const { router, silentPorts, advanceClock } = await connectToThreeSites(context, 3);
   const subject = { committeeId: 0, owner: "0".repeat(64) };
   const keptGateways: Endpoint[] = [];
-  for (let index = 0; index < 3; index++) keptGateways.push(router.selectNextGateway(subject, keptGateways));
+  for (let index = 0; index < KEPT_OF_THREE_GROUPS; index++)
+    keptGateways.push(router.selectNextGateway(subject, keptGateways));
   advanceClock(300);
   for (const gateway of keptGateways) {
     silentPorts.add(gateway.port);
@@ -117,11 +127,11 @@ test("failed releases go through every gateway of every group", async (context) 
   assert.equal(askedPorts.size, 6);
 });
 
-test("a retry loop without payments leaves three dead gateways", async (context) => {
+test("a retry loop without payments leaves its dead gateways", async (context) => {
   const { router, errorsByPort } = await connectToThreeSites(context, 3);
   const subject = { committeeId: 0, owner: "0".repeat(64) };
   const failed: Endpoint[] = [];
-  for (let index = 0; index < 3; index++) failed.push(router.selectNextGateway(subject, failed));
+  for (let index = 0; index < KEPT_OF_THREE_GROUPS; index++) failed.push(router.selectNextGateway(subject, failed));
   for (const { port } of failed) errorsByPort.set(port, "UNAVAILABLE");
 
   router.selectNextGateway(subject, failed);
@@ -134,7 +144,7 @@ test("a retry loop probes no gateway while one answers payments", async (context
   const { router, openPorts, advanceClock } = await connectToThreeSites(context, 3);
   const subject = { committeeId: 0, owner: "0".repeat(64) };
   const failed: Endpoint[] = [];
-  for (let index = 0; index < 3; index++) failed.push(router.selectNextGateway(subject, failed));
+  for (let index = 0; index < KEPT_OF_THREE_GROUPS; index++) failed.push(router.selectNextGateway(subject, failed));
   advanceClock(1);
   router.recordAnswer(failed[0] as Endpoint);
   openPorts.clear();

@@ -14,6 +14,9 @@ import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.client.receiver.ReceiverOptions;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.lane.LaneRouter;
+import org.signonce.gateway.lane.PaymentForwarder;
+import org.signonce.gateway.lane.ReversalForwarder;
 import org.signonce.gateway.migration.CompletionOutboxDrainer;
 import org.signonce.gateway.migration.CompletionOutboxPeer;
 import org.signonce.gateway.migration.DiscardLog;
@@ -87,7 +90,9 @@ public final class GatewayNode implements Node {
             PaymentIdHomes homes,
             PaymentService payments,
             ReversalService reversals,
-            SettlementService settlements) {}
+            SettlementService settlements,
+            PaymentForwarder paymentForwarder,
+            ReversalForwarder reversalForwarder) {}
 
     /** {@code self} must be a member of one of the directory's gateway groups. */
     public GatewayNode(
@@ -205,6 +210,7 @@ public final class GatewayNode implements Node {
                 ledger,
                 reversalService,
                 homes.getDecider());
+        LaneRouter lanes = new LaneRouter(environment, directory, groups, homes);
         components = new Components(
                 receiver,
                 recovery,
@@ -217,7 +223,9 @@ public final class GatewayNode implements Node {
                 homes,
                 payments,
                 reversalService,
-                settlements);
+                settlements,
+                new PaymentForwarder(environment, lanes, authorizer, payments),
+                new ReversalForwarder(environment, lanes, authorizer, settlements));
 
         groupState.start();
         homes.start();
@@ -243,7 +251,15 @@ public final class GatewayNode implements Node {
         receiver.start();
         directory.committees().stream().filter(this::isPreferredFor).forEach(receiver::connectToCommittee);
         new GatewayRpcServer(
-                        environment, config, payments, reversalService, settlements, releases, receiver.getTimeBound())
+                        environment,
+                        config,
+                        components.paymentForwarder,
+                        components.reversalForwarder,
+                        payments,
+                        reversalService,
+                        settlements,
+                        releases,
+                        receiver.getTimeBound())
                 .registerMethods();
         environment
                 .getMetrics()
@@ -266,6 +282,16 @@ public final class GatewayNode implements Node {
     /** Returns the service that accepts payments. The node must be started. */
     public PaymentService getPaymentService() {
         return getComponents().payments;
+    }
+
+    /** Returns the entry point for clients' payments. The node must be started. */
+    public PaymentForwarder getPaymentForwarder() {
+        return getComponents().paymentForwarder;
+    }
+
+    /** Returns the entry point for clients' reversals. The node must be started. */
+    public ReversalForwarder getReversalForwarder() {
+        return getComponents().reversalForwarder;
     }
 
     /** Returns the service for reversals and completions. The node must be started. */
@@ -342,7 +368,9 @@ public final class GatewayNode implements Node {
     private void awaitDrained(long startMillis, Runnable onStopped) {
         Components running = getComponents();
         long elapsedMillis = environment.getMonotonicMillis() - startMillis;
-        boolean isDrained = running.admission.getInFlightCount() == 0 && !running.certificateOutbox.hasOwnEntries();
+        boolean isDrained = running.admission.getInFlightCount() == 0
+                && running.paymentForwarder.countOpenForwards() == 0
+                && !running.certificateOutbox.hasOwnEntries();
         if ((isDrained || elapsedMillis >= MAX_DRAIN_MILLIS)
                 && (!running.homes.isHandOverPending() || elapsedMillis >= MAX_HAND_OVER_MILLIS)) {
             running.certificateOutbox.flushReleases(() -> running.paymentIds.flush(onStopped));

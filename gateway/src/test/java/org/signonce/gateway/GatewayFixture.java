@@ -75,6 +75,7 @@ public final class GatewayFixture {
     public final List<SimulatedMachine> ledgerMachines = new ArrayList<>();
     final GatewayNode[] gateways;
     final Map<Integer, Metrics> metricsByGateway = new HashMap<>();
+    final Map<Integer, Environment> environmentsByGateway = new HashMap<>();
     final AcquirerSecrets secrets;
     SigningKey reversalKey;
     final TokenAuthority tokens;
@@ -84,6 +85,9 @@ public final class GatewayFixture {
     final LedgerClient ledger;
     /** Applies from the next {@link #startLedger}. */
     LedgerConfig ledgerConfig = LedgerConfig.createDefault();
+
+    /** While false, each gateway serves what it receives, so that a test can have two groups work on one spend. */
+    boolean takesForwards;
 
     private GatewayConfig config;
 
@@ -261,7 +265,10 @@ public final class GatewayFixture {
 
     void startGateway(int index) {
         SimulatedMachine machine = gatewayMachines.get(index);
-        Environment environment = machine.boot();
+        Environment environment = gateways.length == 3
+                ? machine.boot()
+                : ForwardRefusingEnvironment.wrap(machine.boot(), () -> !takesForwards);
+        environmentsByGateway.put(index, environment);
         metricsByGateway.put(index, environment.getMetrics());
         gateways[index] = new GatewayNode(environment, config, directory, machine.getEndpoint(), secrets);
         gateways[index].start();

@@ -86,6 +86,7 @@ final class TerminalFleet {
     /** Without CPU costs. {@code capacityPerSecond} is then only the unit of the load. */
     TerminalFleet(GatewayFixture fixture, int capacityPerSecond, double ignoreAdviceShare) {
         this.fixture = fixture;
+        fixture.takesForwards = true;
         this.capacityPerSecond = capacityPerSecond;
         random = fixture.simulation.getRandom();
         // Equally many payers prefer each gateway, so that the capacity does not depend on the seed.

@@ -3,15 +3,16 @@ package org.signonce.client.dispatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.PaymentId;
@@ -23,11 +24,18 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
- * Chooses a client's gateways. It keeps three near ones, however many the acquirer has, and uses the others only while
- * all three fail. Gateways that are equally near divide the key space, so that each one's batches go to few shards.
+ * Chooses a client's gateways. Each gateway group of an acquirer serves one lane, which is an equal part of the key space. The client keeps
+ * the nearest member of every group, and a further member of two groups as standbys, which forward a payment to its lane within their own
+ * site. It uses further gateways only while all kept ones fail. With a single group, the members that are equally near divide the key space.
  */
 public final class GatewayRouter {
-    private static final int KEPT_GATEWAYS = 3;
+    /** The number of gateways through which a retry loop rotates. */
+    private static final int RETRY_GATEWAYS = 3;
+
+    private static final int STANDBY_COUNT = 2;
+
+    /** Standbys whose round trips differ by less share the traffic of a failed gateway, so that no single site gets all of it. */
+    private static final long STANDBY_TOLERANCE_MILLIS = 25;
 
     /** A client that sends nothing for this long stops probing, and forgets which gateways have failed. */
     private static final long IDLE_MILLIS = 60_000;
@@ -37,15 +45,26 @@ public final class GatewayRouter {
     private final Environment environment;
     private final NetworkDirectory directory;
     private final Map<Endpoint, GatewayLink> links = new LinkedHashMap<>();
+    private final int groupCount;
 
-    /** Spreads clients evenly where more than {@link #KEPT_GATEWAYS} are near. */
+    /** The groups of one acquirer, in the order of their lanes. */
+    private final List<List<GatewayLink>> laneGroups;
+
+    /** The members of each are in a random order. Empty with a single group, whose distant members are the standbys. */
+    private final List<List<GatewayLink>> standbyGroups;
+
+    /** Spreads clients evenly over gateways that are equally near. */
     private final double selectionOffset;
 
-    /** The first {@code preferredCount} take the traffic, and the others follow by distance. */
+    /** One link for each equal part of the key space. */
+    private List<GatewayLink> laneLinks = List.of();
+
+    private List<GatewayLink> standbyLinks = List.of();
+
+    /** The standbys, then the lanes' links, and then the further ones by distance. */
     private List<GatewayLink> orderedLinks = List.of();
 
-    private int groupCount;
-    private int preferredCount;
+    private long nearestMillis;
     private long lastUseMillis;
     private boolean isProbingAll;
 
@@ -55,17 +74,24 @@ public final class GatewayRouter {
         this.directory = directory;
         this.selectionOffset = environment.getRandom().nextDouble();
         this.lastUseMillis = environment.getMonotonicMillis();
+        List<List<GatewayLink>> groups = new ArrayList<>();
         for (NetworkDirectory.GatewayGroup group : directory.gatewayGroups()) {
             if (acquirer == null || group.members().getFirst().organization().equals(acquirer)) {
-                group.members()
-                        .forEach(
-                                gateway -> links.put(gateway, new GatewayLink(environment, this, gateway, groupCount)));
-                groupCount++;
+                groups.add(group.members().stream()
+                        .map(gateway -> new GatewayLink(environment, this, gateway, groups.size()))
+                        .toList());
+                groups.getLast().forEach(link -> links.put(link.endpoint, link));
             }
         }
         if (links.isEmpty()) {
             throw new IllegalArgumentException("the network directory has no gateway for acquirer=" + acquirer);
         }
+        groupCount = groups.size();
+        String laneAcquirer = getAcquirer(groups.get((int) (selectionOffset * groupCount)));
+        laneGroups = groups.stream()
+                .filter(group -> getAcquirer(group).equals(laneAcquirer))
+                .toList();
+        standbyGroups = groupCount == 1 ? List.of() : drawStandbyGroups(groups);
         orderLinks();
     }
 
@@ -82,12 +108,17 @@ public final class GatewayRouter {
 
     private @Nullable Endpoint selectAmongNearest(int eligibleCount, long partitionKey, List<Endpoint> excluded) {
         lastUseMillis = environment.getMonotonicMillis();
-        int firstIndex = directory.getRangeIndex(partitionKey, preferredCount);
+        int lane = directory.getRangeIndex(partitionKey, laneLinks.size());
+        if (excluded.isEmpty() && laneLinks.get(lane).getState() == GatewayLink.State.READY) {
+            return laneLinks.get(lane).endpoint;
+        }
+        List<GatewayLink> candidates = sortKeptLinks(lane);
+        int keptCount = candidates.size();
+        candidates.addAll(orderedLinks.subList(keptCount, eligibleCount));
         GatewayLink best = null;
         int bestCost = Integer.MAX_VALUE;
-        for (int offset = 0; offset < eligibleCount && bestCost > 0; offset++) {
-            GatewayLink link =
-                    orderedLinks.get(offset < preferredCount ? (firstIndex + offset) % preferredCount : offset);
+        for (int index = 0; index < eligibleCount && bestCost > 0; index++) {
+            GatewayLink link = candidates.get(index);
             // Within one state, an open connection counts most, and then a group of which no member has failed.
             int cost = 4
                             * switch (link.getState()) {
@@ -95,8 +126,7 @@ public final class GatewayRouter {
                                 case DEGRADED -> 1;
                                 case DOWN -> 2;
                             }
-                    + (offset < KEPT_GATEWAYS ? 0 : 2)
-                    + (sharesGroup(link, excluded) ? 1 : 0);
+                    + (index < keptCount ? 0 : sharesGroup(link, excluded) ? 3 : 2);
             if (cost < bestCost && !excluded.contains(link.endpoint)) {
                 best = link;
                 bestCost = cost;
@@ -105,13 +135,28 @@ public final class GatewayRouter {
         return best == null ? null : best.endpoint;
     }
 
+    /** With several groups the lanes' links alternate with the standbys, so that the second attempt has another site and another group. */
+    private List<GatewayLink> sortKeptLinks(int lane) {
+        List<GatewayLink> sorted = new ArrayList<>(laneLinks);
+        Collections.rotate(sorted, -lane);
+        List<GatewayLink> standbys = !standbyLinks.isEmpty()
+                        && groupCount > 1
+                        && standbyLinks.getFirst().groupIndex == sorted.getFirst().groupIndex
+                ? standbyLinks.reversed()
+                : standbyLinks;
+        for (int index = 0; index < standbys.size(); index++) {
+            sorted.add(groupCount == 1 ? sorted.size() : Math.min(2 * index + 1, sorted.size()), standbys.get(index));
+        }
+        return sorted;
+    }
+
     /** Returns the gateway for a retry loop: attempt 0 uses the best one, and later attempts rotate through three. */
     public Endpoint selectGateway(long partitionKey, int attemptIndex) {
-        if (attemptIndex > 0 && attemptIndex % KEPT_GATEWAYS == 0) {
+        if (attemptIndex > 0 && attemptIndex % RETRY_GATEWAYS == 0) {
             probeKeptGateways();
         }
-        List<Endpoint> selected = new ArrayList<>(KEPT_GATEWAYS);
-        while (selected.size() <= attemptIndex % Math.min(KEPT_GATEWAYS, links.size())) {
+        List<Endpoint> selected = new ArrayList<>(RETRY_GATEWAYS);
+        while (selected.size() <= attemptIndex % Math.min(RETRY_GATEWAYS, countKeptLinks())) {
             selected.add(Objects.requireNonNull(selectGateway(partitionKey, selected)));
         }
         return selected.getLast();
@@ -119,15 +164,18 @@ public final class GatewayRouter {
 
     /**
      * Returns a test for payment IDs whose home is the group of a near and healthy gateway. Without such a gateway it accepts the
-     * group of the nearest healthy one, or else every group.
+     * group of one healthy gateway, or else every group.
      */
     public Predicate<PaymentId> createHomeFilter(PublicKey merchant) {
         BitSet groups = new BitSet(groupCount);
-        for (int index = 0; index < orderedLinks.size() && (index < preferredCount || groups.isEmpty()); index++) {
-            GatewayLink link = orderedLinks.get(index);
-            if (link.isHealthy()) {
+        for (GatewayLink link : laneLinks) {
+            if (link.isHealthy() && isNear(link, nearestMillis, GatewayLink.ROUND_TRIP_TOLERANCE_MILLIS)) {
                 groups.set(link.groupIndex);
             }
+        }
+        for (int index = 0; index < orderedLinks.size() && groups.isEmpty(); index++) {
+            GatewayLink link = orderedLinks.get(index);
+            groups.set(link.groupIndex, link.isHealthy());
         }
         if (groups.isEmpty() || groups.cardinality() == groupCount) {
             return _ -> true;
@@ -148,7 +196,7 @@ public final class GatewayRouter {
 
     /** Returns whether the kept gateways have failed, so that further ones are selected. */
     public boolean usesFurtherGateways() {
-        return countEligibleLinks() > KEPT_GATEWAYS;
+        return countEligibleLinks() > countKeptLinks();
     }
 
     /** Returns false while every gateway is silent or unreachable, so that a payment would fail. */
@@ -195,7 +243,7 @@ public final class GatewayRouter {
     }
 
     List<GatewayLink> listKeptLinks() {
-        return orderedLinks.subList(0, Math.min(KEPT_GATEWAYS, orderedLinks.size()));
+        return orderedLinks.subList(0, countKeptLinks());
     }
 
     public boolean areAllDown() {
@@ -216,12 +264,16 @@ public final class GatewayRouter {
         orderLinks();
         if (!isProbingAll
                 && orderedLinks.stream()
-                        .limit(KEPT_GATEWAYS)
+                        .limit(countKeptLinks())
                         .allMatch(link -> link.getState() == GatewayLink.State.READY)) {
             orderedLinks.stream()
-                    .skip(KEPT_GATEWAYS)
+                    .skip(countKeptLinks())
                     .forEach(link -> environment.getNetwork().closeIdleConnection(link.endpoint));
         }
+    }
+
+    private int countKeptLinks() {
+        return standbyLinks.size() + laneLinks.size();
     }
 
     private int countEligibleLinks() {
@@ -234,23 +286,78 @@ public final class GatewayRouter {
         return orderedLinks.size();
     }
 
-    /** A gateway that has not been measured counts as near. */
-    private void orderLinks() {
-        long nearestMillis = links.values().stream()
-                .mapToLong(GatewayLink::getRoundTripMillis)
-                .min()
-                .orElseThrow();
-        List<GatewayLink> near = links.values().stream()
-                .filter(link -> link.getRoundTripMillis() == Long.MAX_VALUE
-                        || link.getRoundTripMillis() - nearestMillis <= GatewayLink.ROUND_TRIP_TOLERANCE_MILLIS)
+    /** A client that may use several acquirers prefers standbys of another one than that of its lanes. */
+    private List<List<GatewayLink>> drawStandbyGroups(List<List<GatewayLink>> groups) {
+        return shuffle(groups).stream()
+                .sorted(Comparator.comparing(laneGroups::contains))
+                .limit(STANDBY_COUNT)
+                .map(this::shuffle)
                 .toList();
-        preferredCount = Math.min(KEPT_GATEWAYS, near.size());
-        Stream<GatewayLink> preferred = IntStream.range(0, preferredCount)
-                .mapToObj(index -> near.get((int) ((index + selectionOffset) * near.size() / preferredCount)));
+    }
+
+    private <T> List<T> shuffle(List<T> elements) {
+        List<T> shuffled = new ArrayList<>(elements);
+        Collections.shuffle(shuffled, environment.getRandom());
+        return shuffled;
+    }
+
+    private void orderLinks() {
+        nearestMillis = findNearestMillis(links.values());
+        laneLinks = laneGroups.size() == 1
+                ? listNearLinks(laneGroups.getFirst(), GatewayLink.ROUND_TRIP_TOLERANCE_MILLIS)
+                : laneGroups.stream().map(this::selectLaneLink).toList();
         List<GatewayLink> others = new ArrayList<>(links.values());
         Collections.rotate(others, (int) (selectionOffset * others.size()));
+        others.removeAll(new HashSet<>(laneLinks));
         others.sort(Comparator.comparingLong(GatewayLink::getRoundTripMillis));
-        orderedLinks = Stream.concat(preferred, others.stream()).distinct().toList();
+        standbyLinks = groupCount == 1
+                ? others
+                : standbyGroups.stream()
+                        .map(members ->
+                                members.stream().filter(others::contains).toList())
+                        .flatMap(members -> listNearLinks(members, STANDBY_TOLERANCE_MILLIS).stream()
+                                .limit(1))
+                        .toList();
+        orderedLinks = Stream.of(standbyLinks, laneLinks, others)
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+
+    /** Of equally near members a client takes the same index in every group, so that its standbys forward to other members. */
+    private GatewayLink selectLaneLink(List<GatewayLink> members) {
+        List<GatewayLink> rotated = new ArrayList<>(members);
+        Collections.rotate(rotated, (int) (selectionOffset * members.size()));
+        List<GatewayLink> near = listNearLinks(rotated, GatewayLink.ROUND_TRIP_TOLERANCE_MILLIS);
+        return near.stream()
+                .filter(link ->
+                        link.getRoundTripMillis() != Long.MAX_VALUE || link.getState() == GatewayLink.State.READY)
+                .findFirst()
+                .orElse(near.getFirst());
+    }
+
+    private static List<GatewayLink> listNearLinks(List<GatewayLink> members, long toleranceMillis) {
+        long leastMillis = findNearestMillis(members);
+        return members.stream()
+                .filter(link -> isNear(link, leastMillis, toleranceMillis))
+                .toList();
+    }
+
+    /** A gateway that has not been measured counts as near. */
+    private static boolean isNear(GatewayLink link, long leastMillis, long toleranceMillis) {
+        return link.getRoundTripMillis() == Long.MAX_VALUE
+                || link.getRoundTripMillis() - leastMillis <= toleranceMillis;
+    }
+
+    private static long findNearestMillis(Collection<GatewayLink> candidates) {
+        return candidates.stream()
+                .mapToLong(GatewayLink::getRoundTripMillis)
+                .min()
+                .orElse(0);
+    }
+
+    private static String getAcquirer(List<GatewayLink> group) {
+        return group.getFirst().endpoint.organization();
     }
 
     private boolean sharesGroup(GatewayLink link, List<Endpoint> gateways) {

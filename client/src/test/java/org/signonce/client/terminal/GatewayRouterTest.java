@@ -3,6 +3,7 @@ package org.signonce.client.terminal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,19 +35,46 @@ class GatewayRouterTest {
     }
 
     @Test
-    void eachClientKeepsThreeOfManyNearGatewaysAndTogetherTheyUseAll() {
-        Set<Integer> usedIndexes = new HashSet<>();
-        for (int seed = 0; seed < 30; seed++) {
-            DispatchFixture fixture = connectToThreeSites(seed, 8);
-            List<Endpoint> kept = listSelectedGateways(fixture, 0);
+    void eachPaymentGoesToItsLaneInTheClientsSite() {
+        DispatchFixture fixture = connectToThreeSites(1, 8);
 
-            assertThat(kept).hasSize(3);
-            assertThat(listSelectedGateways(fixture, 1)).hasSameElementsAs(kept);
-            assertThat(listSelectedGateways(fixture, 2)).hasSameElementsAs(kept);
-            kept.forEach(gateway -> usedIndexes.add(fixture.endpoints.indexOf(gateway)));
+        assertThat(listSelectedGateways(fixture, 0))
+                .map(fixture.endpoints::indexOf)
+                .containsExactly(1, 4, 7, 10, 13, 16, 19, 22);
+    }
+
+    @Test
+    void eachClientKeepsTwoStandbysInOtherSitesAndTogetherTheyUseAll() {
+        Set<Endpoint> usedStandbys = new HashSet<>();
+        for (int seed = 0; seed < 60; seed++) {
+            DispatchFixture fixture = connectToThreeSites(seed, 4);
+            List<Endpoint> kept = listKeptGateways(fixture);
+
+            assertThat(kept)
+                    .map(gateway -> fixture.endpoints.indexOf(gateway) % 3)
+                    .hasSize(6)
+                    .filteredOn(site -> site != 1)
+                    .hasSize(2);
+            assertThat(fixture.endpoints.indexOf(kept.get(1))).isGreaterThan(2);
+            assertThat(fixture.endpoints.indexOf(kept.get(1)) % 3).isNotEqualTo(1);
+            assertThat(fixture.endpoints.indexOf(kept.get(2))).isEqualTo(4);
+            usedStandbys.addAll(List.of(kept.get(1), kept.get(3)));
         }
+        assertThat(usedStandbys).hasSize(8);
+    }
 
-        assertThat(usedIndexes).hasSize(8).allMatch(index -> index % 3 == 1);
+    @Test
+    void aLostSiteNeedsNoNewConnection() {
+        DispatchFixture fixture = connectToThreeSites(1, 6);
+        List<Endpoint> kept = listKeptGateways(fixture);
+        listSelectedGateways(fixture, 0)
+                .forEach(gateway -> fixture.getMachine(gateway).pause());
+
+        assertThat(dispatchPayment(fixture)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runMillis(5_000);
+
+        assertThat(fixture.selectGateway()).isEqualTo(kept.get(1));
+        assertThat(listKeptGateways(fixture)).hasSameElementsAs(kept);
     }
 
     @Test
@@ -99,9 +127,10 @@ class GatewayRouterTest {
     }
 
     @Test
-    void usesAFourthGatewayOnlyAfterThreeHaveBeenSilentForSeconds() {
+    void usesAFurtherGatewayOnlyAfterTheKeptOnesHaveBeenSilentForSeconds() {
         DispatchFixture fixture = connectToThreeSites(1, 3);
-        List<Endpoint> kept = listSelectedGateways(fixture, 0);
+        List<Endpoint> kept = listKeptGateways(fixture);
+        fixture.runMillis(10);
         kept.forEach(gateway -> fixture.getMachine(gateway).pause());
 
         dispatchPayment(fixture);
@@ -115,10 +144,9 @@ class GatewayRouterTest {
     }
 
     @Test
-    void usesAFourthGatewayAtOnceIfThreeRefuseConnections() {
+    void usesAFurtherGatewayAtOnceIfTheKeptOnesRefuseConnections() {
         DispatchFixture fixture = connectToThreeSites(1, 3);
-        listSelectedGateways(fixture, 0)
-                .forEach(gateway -> fixture.getMachine(gateway).kill());
+        listKeptGateways(fixture).forEach(gateway -> fixture.getMachine(gateway).kill());
 
         dispatchPayment(fixture);
 
@@ -156,6 +184,17 @@ class GatewayRouterTest {
                         Duration.ofMillis(20));
         fixture.simulation.<Integer>await(fixture.router::probeAll);
         return fixture;
+    }
+
+    /** Returns the gateways in the order of the attempts for key 0. */
+    private static List<Endpoint> listKeptGateways(DispatchFixture fixture) {
+        List<Endpoint> kept = new ArrayList<>();
+        for (Endpoint next = fixture.router.selectGateway(0, kept);
+                next != null;
+                next = fixture.router.selectGateway(0, kept)) {
+            kept.add(next);
+        }
+        return kept;
     }
 
     /** Samples the key space of committee 0. */

@@ -86,8 +86,8 @@ public final class HttpGatewayNode implements Node {
         LedgerClient ledger = gateway.createLedgerClient(environment, LEDGER_RETRY_TIMEOUT);
         var notes = new MerchantNotes(ledger, settlements);
         var limiter = new MerchantLimiter(MAX_QUERIES, MAX_QUERIES_PER_MERCHANT);
-        var submissions = new SubmissionHandlers(environment, networkId, gateway.getPaymentService(), settlements);
-        var payments = new SettlementHandlers(networkId, notes);
+        var submissions = new SubmissionHandlers(environment, networkId, gateway.getPaymentForwarder(), settlements);
+        var payments = new SettlementHandlers(networkId, notes, gateway.getReversalForwarder());
         var accounts = new AccountHandlers(
                 environment, notes, gateway.createLedgerClient(environment, REPORT_RETRY_TIMEOUT), limiter);
         var payouts = new PayoutHandler(environment, networkId, ledger, notes, limiter);

@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.client.ledger.PaymentHistory;
+import org.signonce.gateway.lane.ReversalForwarder;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
@@ -45,6 +46,7 @@ final class SettlementHandlers {
 
     private final NetworkId networkId;
     private final SettlementService settlements;
+    private final ReversalForwarder reversalForwarder;
     private final MerchantNotes notes;
     private final MerchantLimiter lookupLimiter = new MerchantLimiter(MAX_LOOKUPS, MAX_LOOKUPS / 2);
 
@@ -56,7 +58,8 @@ final class SettlementHandlers {
     private record RefundView(
             String refundId, Hash spendId, long amount, String status, long refundedAmount, long owedAmount) {}
 
-    SettlementHandlers(NetworkId networkId, MerchantNotes notes) {
+    SettlementHandlers(NetworkId networkId, MerchantNotes notes, ReversalForwarder reversalForwarder) {
+        this.reversalForwarder = reversalForwarder;
         this.networkId = networkId;
         this.notes = notes;
         settlements = notes.settlements();
@@ -134,7 +137,7 @@ final class SettlementHandlers {
     /** Takes the wallet's bytes instead of an ID, because a terminal must also reverse a payment that got no response. */
     Consumer<Exchange> prepareReversal(ApiRequest request) {
         NamedReversal reversal = parseReversal(request, request.parseBody(REVERSAL_FIELDS), /* awaitsFinality= */ true);
-        return exchange -> settlements.reverseTaps(
+        return exchange -> reversalForwarder.reverseTaps(
                 List.of(reversal),
                 outcomes -> sendOutcome(exchange, outcomes.getFirst(), outcome -> createView(reversal, outcome)));
     }
@@ -148,7 +151,7 @@ final class SettlementHandlers {
                 items,
                 results,
                 item -> parseReversal(request, new Parameters(item, REVERSAL_FIELDS), /* awaitsFinality= */ false));
-        return exchange -> settlements.reverseTaps(List.copyOf(reversals.values()), outcomes -> {
+        return exchange -> reversalForwarder.reverseTaps(List.copyOf(reversals.values()), outcomes -> {
             Iterator<SettlementOutcome> remaining = outcomes.iterator();
             reversals.forEach((index, reversal) -> {
                 SettlementOutcome outcome = remaining.next();

@@ -12,9 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.signonce.gateway.lane.PaymentForwarder;
 import org.signonce.gateway.payment.PaymentListener;
 import org.signonce.gateway.payment.PaymentOrigin;
-import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.PaymentTimeline;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.Committee;
@@ -48,7 +48,7 @@ final class SubmissionHandlers {
     private static final Duration REFERENCE_TIMEOUT = Duration.ofSeconds(1);
 
     private final NetworkId networkId;
-    private final PaymentService payments;
+    private final PaymentForwarder payments;
     private final Environment environment;
     private final SettlementService settlements;
 
@@ -66,7 +66,7 @@ final class SubmissionHandlers {
     }
 
     SubmissionHandlers(
-            Environment environment, NetworkId networkId, PaymentService payments, SettlementService settlements) {
+            Environment environment, NetworkId networkId, PaymentForwarder payments, SettlementService settlements) {
         this.environment = environment;
         this.settlements = settlements;
         this.networkId = networkId;

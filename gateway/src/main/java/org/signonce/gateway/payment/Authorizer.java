@@ -47,7 +47,7 @@ public final class Authorizer {
     }
 
     /** Checks the payee and the amount. Only a spend that no merchant must reverse may come without a credential. */
-    Validation checkPayment(PaymentRequest request) {
+    public Validation checkPayment(PaymentRequest request) {
         Spend spend = request.payment().spend();
         GatewayCredential credential = request.credential();
         Validation payee = credential == null

@@ -79,6 +79,15 @@ public final class PaymentIdHomes {
         return store.getSeal() > 0;
     }
 
+    /** Returns whether {@code gateway} has answered this gateway's last poll. */
+    public boolean isRunning(Endpoint gateway) {
+        return monitor.findStatus(gateway) != null;
+    }
+
+    public long getRoundTripMillis(Endpoint gateway) {
+        return monitor.getRoundTripMillis(gateway);
+    }
+
     /** Returns whether this member can take the place of a peer that stops now. */
     public boolean canReplacePeer() {
         boolean isHome = store.getSeal() == 0 || groups.getOwnIndex() < store.getSeal();

@@ -6,6 +6,12 @@ import java.util.function.Consumer;
 import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.lane.LaneMethods;
+import org.signonce.gateway.lane.LaneMethods.ForwardReply;
+import org.signonce.gateway.lane.LaneMethods.ForwardedPayment;
+import org.signonce.gateway.lane.LaneMethods.GatewayState;
+import org.signonce.gateway.lane.PaymentForwarder;
+import org.signonce.gateway.lane.ReversalForwarder;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.reversal.ReleaseService;
@@ -27,6 +33,8 @@ import org.signonce.runtime.rpc.Responder;
 public final class GatewayRpcServer {
     private final Environment environment;
     private final Duration replyLinger;
+    private final PaymentForwarder paymentForwarder;
+    private final ReversalForwarder reversalForwarder;
     private final PaymentService payments;
     private final ReversalService reversals;
     private final SettlementService settlements;
@@ -37,6 +45,8 @@ public final class GatewayRpcServer {
     public GatewayRpcServer(
             Environment environment,
             GatewayConfig config,
+            PaymentForwarder paymentForwarder,
+            ReversalForwarder reversalForwarder,
             PaymentService payments,
             ReversalService reversals,
             SettlementService settlements,
@@ -44,6 +54,8 @@ public final class GatewayRpcServer {
             LedgerTimeBound timeBound) {
         this.environment = environment;
         this.replyLinger = Duration.ofMillis(config.replyLingerMillis());
+        this.paymentForwarder = paymentForwarder;
+        this.reversalForwarder = reversalForwarder;
         this.payments = payments;
         this.reversals = reversals;
         this.settlements = settlements;
@@ -64,12 +76,17 @@ public final class GatewayRpcServer {
                         advised.requests(),
                         advised.followedPercent(),
                         responder,
-                        outcomes -> responder.respond(new AdvisedOutcomes(outcomes, payments.getAdmitPercent()))));
+                        outcomes ->
+                                responder.respond(new AdvisedOutcomes(outcomes, paymentForwarder.getAdmitPercent()))));
         network.register(
                 GatewayMethods.GET_PENDING_REASONS,
                 (_, spends, responder) -> responder.respond(pendingReasons.listReasons(spends)));
         network.register(
                 GatewayMethods.REVERSE_PAYMENTS,
+                (_, requests, responder) -> reversalForwarder.reverseTaps(requests, responder::respond));
+        network.register(LaneMethods.FORWARD_PAYMENTS, this::handleForwardedPayments);
+        network.register(
+                LaneMethods.FORWARD_REVERSALS,
                 (_, requests, responder) -> settlements.reverseTaps(requests, responder::respond));
         network.register(
                 GatewayMethods.COMPLETE_SPENDS,
@@ -124,20 +141,46 @@ public final class GatewayRpcServer {
         for (int index = 0; index < requests.size(); index++) {
             int outcomeIndex = index;
             PaymentRequest request = requests.get(index);
-            payments.submitPayment(origin, request, outcome -> {
+            paymentForwarder.submitPayment(origin, request, outcome -> {
                 pendingReasons.recordOutcome(request.payment().signedSpend(), outcome);
                 return reply.setOutcome(outcomeIndex, outcome);
             });
         }
     }
 
-    private void handleProbe(Responder<?> responder, Consumer<List<PaymentOutcome>> onReply) {
-        if (!payments.isAdmitting() || timeBound.getBoundMillis().isEmpty()) {
-            responder.fail(ErrorCode.UNAVAILABLE, "the gateway takes no payments; see its status");
-        } else if (!environment.isWarm()) {
-            responder.fail(ErrorCode.OVERLOADED, "the gateway is warming up");
-        } else {
+    private void handleForwardedPayments(
+            Caller caller, List<ForwardedPayment> forwards, Responder<ForwardReply> responder) {
+        Consumer<List<PaymentOutcome>> onReply =
+                outcomes -> responder.respond(new ForwardReply(outcomes, payments.getAdmitPercent(), getState()));
+        if (forwards.isEmpty()) {
             onReply.accept(List.of());
+            return;
         }
+        PaymentBatchReply reply = new PaymentBatchReply(environment, replyLinger, forwards.size(), onReply);
+        for (int index = 0; index < forwards.size(); index++) {
+            int outcomeIndex = index;
+            ForwardedPayment forward = forwards.get(index);
+            // Each client of the forwarding gateway keeps a fair share of its own.
+            long connectionId = ((caller.connectionId() + 1) << Integer.SIZE) ^ forward.connectionId();
+            payments.submitPayment(
+                    new PaymentOrigin(connectionId, responder.getArrivalNanos(), forward.followedPercent()),
+                    forward.request(),
+                    outcome -> reply.setOutcome(outcomeIndex, outcome));
+        }
+    }
+
+    private void handleProbe(Responder<?> responder, Consumer<List<PaymentOutcome>> onReply) {
+        switch (getState()) {
+            case READY -> onReply.accept(List.of());
+            case WARMING_UP -> responder.fail(ErrorCode.OVERLOADED, "the gateway is warming up");
+            case UNAVAILABLE -> responder.fail(ErrorCode.UNAVAILABLE, "the gateway takes no payments; see its status");
+        }
+    }
+
+    private GatewayState getState() {
+        if (!payments.isAdmitting() || timeBound.getBoundMillis().isEmpty()) {
+            return GatewayState.UNAVAILABLE;
+        }
+        return environment.isWarm() ? GatewayState.READY : GatewayState.WARMING_UP;
     }
 }

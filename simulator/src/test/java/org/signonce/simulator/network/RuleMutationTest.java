@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.gateway.lane.LaneMethods;
 import org.signonce.gateway.replication.HomeMethods;
 import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.protocol.CertificateBundle;
@@ -217,6 +218,8 @@ class RuleMutationTest {
     }
 
     private static void voteWithoutMarking(Testbed testbed) {
+        // A lane remembers its own reversals, so only one that another group has served depends on the marks.
+        testbed.simulation.getNetwork().dropMessages(message -> message.hasMethod(LaneMethods.FORWARD_REVERSALS));
         testbed.environmentDecorator = (_, environment) -> {
             List<Handler<VoteRequest, VoteResponse>> voteHandlers = new ArrayList<>();
             Environment observed = Decorators.wrapHandler(environment, GuarantorMethods.VOTE, handler -> {

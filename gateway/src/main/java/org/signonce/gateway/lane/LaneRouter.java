@@ -1,0 +1,103 @@
+package org.signonce.gateway.lane;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.signonce.gateway.lane.LaneMethods.GatewayState;
+import org.signonce.gateway.replication.AcquirerGroups;
+import org.signonce.gateway.replication.PaymentIdHomes;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Selects the gateway that serves a partition key. Each gateway group of the acquirer serves one lane, which is an equal part of the
+ * key space. The lane count is the layout of the payment ID homes, so it changes only once every gateway knows the new groups, and is
+ * 0 while a gateway may run a release that takes no forwarded request.
+ */
+public final class LaneRouter {
+    /** Members whose round trips differ by less are equally near. */
+    private static final long ROUND_TRIP_TOLERANCE_MILLIS = 5;
+
+    /** A member's state lapses after this time without a reply. By then {@link PaymentIdHomes#isRunning} shows a lasting failure. */
+    private static final long STATE_VALIDITY_MILLIS = 2_000;
+
+    private final Environment environment;
+    private final NetworkDirectory directory;
+    private final AcquirerGroups groups;
+    private final PaymentIdHomes homes;
+    private final int ownLane;
+    private final int ownMemberIndex;
+    private final Map<Endpoint, Report> reportsByMember = new HashMap<>();
+
+    private record Report(GatewayState state, long expiryMillis) {}
+
+    public LaneRouter(
+            Environment environment, NetworkDirectory directory, AcquirerGroups groups, PaymentIdHomes homes) {
+        this.environment = environment;
+        this.directory = directory;
+        this.groups = groups;
+        this.homes = homes;
+        this.ownLane = groups.getOwnIndex();
+        this.ownMemberIndex = groups.getMembership().ownIndex();
+    }
+
+    public int getLaneCount() {
+        return Math.clamp(homes.getLayout(), 1, groups.getGroupCount());
+    }
+
+    boolean isOwnKey(long partitionKey) {
+        int laneCount = getLaneCount();
+        return laneCount == 1 || directory.getRangeIndex(partitionKey, laneCount) == ownLane;
+    }
+
+    /** Returns the best member of the lane of {@code partitionKey}, or null if each has failed or is in {@code excluded}. */
+    @Nullable
+    Endpoint selectMember(long partitionKey, List<Endpoint> excluded) {
+        return selectLaneMember(directory.getRangeIndex(partitionKey, getLaneCount()), excluded);
+    }
+
+    /** Returns the best member of a random lane other than this gateway's, or null. Requires at least two lanes. */
+    @Nullable
+    Endpoint selectOtherLaneMember() {
+        int laneCount = getLaneCount();
+        return selectLaneMember((ownLane + environment.getRandom().nextInt(1, laneCount)) % laneCount, List.of());
+    }
+
+    long getRoundTripMillis(Endpoint member) {
+        return homes.getRoundTripMillis(member);
+    }
+
+    void recordState(Endpoint member, GatewayState state) {
+        reportsByMember.put(member, new Report(state, environment.getMonotonicMillis() + STATE_VALIDITY_MILLIS));
+    }
+
+    /** Of equally near members it prefers the one with this gateway's index, so that different peers select different ones. */
+    private @Nullable Endpoint selectLaneMember(int lane, List<Endpoint> excluded) {
+        List<Endpoint> members = groups.groups().get(lane);
+        Endpoint best = null;
+        GatewayState bestState = GatewayState.UNAVAILABLE;
+        for (int offset = 0; offset < members.size(); offset++) {
+            Endpoint member = members.get((ownMemberIndex + offset) % members.size());
+            GatewayState state = excluded.contains(member) ? GatewayState.UNAVAILABLE : getState(member);
+            boolean isNearer =
+                    best != null && getRoundTripMillis(member) + ROUND_TRIP_TOLERANCE_MILLIS < getRoundTripMillis(best);
+            if (state.compareTo(bestState) < 0 || (state == bestState && isNearer)) {
+                best = member;
+                bestState = state;
+            }
+        }
+        return best;
+    }
+
+    private GatewayState getState(Endpoint member) {
+        if (!homes.isRunning(member)) {
+            return GatewayState.UNAVAILABLE;
+        }
+        Report report = reportsByMember.get(member);
+        return report != null && environment.getMonotonicMillis() < report.expiryMillis
+                ? report.state
+                : GatewayState.READY;
+    }
+}

@@ -1,0 +1,332 @@
+package org.signonce.gateway.lane;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import org.signonce.gateway.admission.FairShareLimiter;
+import org.signonce.gateway.lane.LaneMethods.ForwardReply;
+import org.signonce.gateway.lane.LaneMethods.ForwardedPayment;
+import org.signonce.gateway.lane.LaneMethods.GatewayState;
+import org.signonce.gateway.payment.Authorizer;
+import org.signonce.gateway.payment.PaymentListener;
+import org.signonce.gateway.payment.PaymentOrigin;
+import org.signonce.gateway.payment.PaymentService;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Validation;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Counter;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
+
+/**
+ * Passes each client's payment to the {@link PaymentService} of its lane: this gateway's, or that of the lane's nearest member.
+ *
+ * <p>A payment goes to the lane's next member only if one is unavailable or answers no call at all, and is served here after the last.
+ * A refusal for overload and a slow answer never cause another attempt, because that would multiply an overload.
+ */
+public final class PaymentForwarder {
+    /** The least time between two calls to one member. */
+    private static final long BATCH_INTERVAL_MILLIS = 5;
+
+    /** A member with an open call is silent once it has answered none for this time and its round trip. */
+    private static final long SILENCE_MILLIS = 100;
+
+    /** The lane's timeout is shorter by this much and the round trip, so that its answer arrives in time. */
+    private static final long REPLY_MARGIN_MILLIS = 5;
+
+    /** A reply this long after the deadline decides nothing, but shows that the member runs. */
+    private static final long LATE_REPLY_MILLIS = 1_000;
+
+    /** Applies to all merchants, and again to all callers without a credential. */
+    private static final int MAX_FORWARDS = 1 << 14;
+
+    /** The refusals whose cause may be the state of one gateway. */
+    private static final Set<RefusalCode> GATEWAY_FAULTS =
+            EnumSet.of(RefusalCode.UNAVAILABLE, RefusalCode.NO_TIME_BOUND, RefusalCode.REVERSAL_KEY_UNREGISTERED);
+
+    private static final PaymentOutcome OVERLOADED = PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED);
+
+    private final Environment environment;
+    private final LaneRouter router;
+    private final Authorizer authorizer;
+    private final PaymentService payments;
+    private final LaneAdvice advice;
+    private final Map<Endpoint, MemberQueue> queuesByMember = new HashMap<>();
+    private final FairShareLimiter<Object> merchantForwards = new FairShareLimiter<>();
+    private final FairShareLimiter<Object> anonymousForwards = new FairShareLimiter<>();
+    private final Counter forwardCounter;
+    private final Counter fallbackCounter;
+
+    public PaymentForwarder(
+            Environment environment, LaneRouter router, Authorizer authorizer, PaymentService payments) {
+        this.environment = environment;
+        this.router = router;
+        this.authorizer = authorizer;
+        this.payments = payments;
+        this.advice = new LaneAdvice(environment, router);
+        this.forwardCounter = environment
+                .getMetrics()
+                .getCounter("signonce_gateway_forwarded_payments_total", "Payments that arrived for another lane.");
+        this.fallbackCounter = environment
+                .getMetrics()
+                .getCounter(
+                        "signonce_gateway_lane_fallbacks_total",
+                        "Payments of another lane that this gateway served, because no gateway of that lane did.");
+    }
+
+    /** Has the contract of {@link PaymentService#submitPayment}. */
+    public void submitPayment(PaymentOrigin origin, PaymentRequest request, PaymentListener listener) {
+        if (router.isOwnKey(request.payment().spend().partitionKey())
+                || !payments.isAdmitting()
+                || authorizer.checkPayment(request) instanceof Validation.Refused) {
+            payments.submitPayment(origin, request, listener);
+        } else {
+            forwardCounter.increment();
+            new Forward(origin, request, listener).start();
+        }
+    }
+
+    /** Returns the share of their taps that terminals should take now. See {@link LaneAdvice}. */
+    public int getAdmitPercent() {
+        return advice.combineAdvice(payments.getAdmitPercent());
+    }
+
+    /** Returns the number of payments for other lanes that have no outcome yet. */
+    public int countOpenForwards() {
+        return merchantForwards.getTotalCount() + anonymousForwards.getTotalCount();
+    }
+
+    /** One payment for another lane, and its attempts. */
+    private final class Forward {
+        private final PaymentOrigin origin;
+        private final PaymentRequest request;
+        private final PaymentListener listener;
+        private final FairShareLimiter<Object> limiter;
+        private final Object client;
+        private final long deadlineMillis;
+        private final List<Endpoint> askedMembers = new ArrayList<>(1);
+        private Cancellable timer = Cancellable.NONE;
+        private int openAttemptCount;
+        private boolean isServedLocally;
+
+        /** Whether an attempt that is no longer open may have stored a certificate. */
+        private boolean mayBeSettled;
+
+        private boolean isFinished;
+
+        Forward(PaymentOrigin origin, PaymentRequest request, PaymentListener listener) {
+            GatewayCredential credential = request.credential();
+            this.origin = origin;
+            this.request = request;
+            this.listener = listener;
+            this.limiter = credential == null ? anonymousForwards : merchantForwards;
+            this.client = credential == null ? origin.connectionId() : credential.merchant();
+            this.deadlineMillis = Math.floorDiv(origin.arrivalNanos(), 1_000_000L) + request.timeoutMillis();
+        }
+
+        /** A request that has waited here for half of its timeout is the backlog of a pause or an overload. */
+        void start() {
+            if (2 * getRemainingMillis() >= request.timeoutMillis() && limiter.tryAcquire(client, MAX_FORWARDS)) {
+                startNextAttempt();
+            } else {
+                listener.onOutcome(OVERLOADED);
+            }
+        }
+
+        long getRemainingMillis() {
+            return deadlineMillis - environment.getMonotonicMillis();
+        }
+
+        PaymentRequest createRequest(long marginMillis) {
+            return request.withTimeoutMillis(
+                    Math.clamp(getRemainingMillis() - marginMillis, 1, request.timeoutMillis()));
+        }
+
+        void handleOutcome(PaymentOutcome outcome) {
+            openAttemptCount--;
+            mayBeSettled |= outcome.status() == PaymentOutcome.Status.PENDING;
+            RefusalCode refusal = outcome.refusal();
+            if (refusal != null && GATEWAY_FAULTS.contains(refusal)) {
+                continueAfterFailure(outcome);
+            } else if (openAttemptCount == 0 || !outcome.indicatesOverload()) {
+                finish(outcome);
+            }
+        }
+
+        /** The member may have handled the request. */
+        void handleCallFailure() {
+            openAttemptCount--;
+            mayBeSettled = true;
+            continueAfterFailure(PaymentOutcome.PENDING);
+        }
+
+        private void continueAfterFailure(PaymentOutcome outcome) {
+            if (!isFinished && !isServedLocally && getRemainingMillis() > REPLY_MARGIN_MILLIS) {
+                startNextAttempt();
+            } else if (openAttemptCount == 0) {
+                finish(outcome);
+            }
+        }
+
+        private void startNextAttempt() {
+            Endpoint member = router.selectMember(request.payment().spend().partitionKey(), askedMembers);
+            openAttemptCount++;
+            if (member != null) {
+                askedMembers.add(member);
+                MemberQueue queue = queuesByMember.computeIfAbsent(member, MemberQueue::new);
+                queue.addForward(this);
+                scheduleTimer(queue.getSilenceTimeoutMillis(), () -> checkSilence(queue));
+                return;
+            }
+            isServedLocally = true;
+            fallbackCounter.increment();
+            scheduleTimer(Long.MAX_VALUE, () -> {});
+            // The time at other gateways is no wait in this gateway's queues.
+            var localOrigin =
+                    new PaymentOrigin(origin.connectionId(), environment.getMonotonicNanos(), origin.followedPercent());
+            payments.submitPayment(localOrigin, createRequest(REPLY_MARGIN_MILLIS), outcome -> {
+                handleOutcome(outcome);
+                return true;
+            });
+        }
+
+        private void checkSilence(MemberQueue queue) {
+            long delayMillis =
+                    queue.lastReplyMillis + queue.getSilenceTimeoutMillis() - environment.getMonotonicMillis();
+            if (delayMillis > 0) {
+                scheduleTimer(delayMillis, () -> checkSilence(queue));
+            } else {
+                router.recordState(queue.member, GatewayState.UNAVAILABLE);
+                startNextAttempt();
+            }
+        }
+
+        /** Replaces the timer by one that runs {@code task} after {@code delayMillis}, unless the deadline comes first. */
+        private void scheduleTimer(long delayMillis, Runnable task) {
+            timer.cancel();
+            timer = environment.schedule(
+                    Duration.ofMillis(Math.min(delayMillis, Math.max(0, getRemainingMillis()))), () -> {
+                        if (getRemainingMillis() > 0) {
+                            task.run();
+                        } else {
+                            finish(PaymentOutcome.PENDING);
+                        }
+                    });
+        }
+
+        private void finish(PaymentOutcome outcome) {
+            if (!isFinished) {
+                isFinished = true;
+                timer.cancel();
+                limiter.release(client);
+                listener.onOutcome(mayBeSettled || openAttemptCount > 0 ? weakenOutcome(outcome) : outcome);
+            }
+        }
+
+        /** One attempt's failure says nothing about another attempt. Only the final refusal of a tap holds for all. */
+        private PaymentOutcome weakenOutcome(PaymentOutcome outcome) {
+            RefusalCode refusal = outcome.refusal();
+            if (refusal == null) {
+                return outcome.status() == PaymentOutcome.Status.TIMED_OUT ? PaymentOutcome.PENDING : outcome;
+            }
+            return refusal.isRetryable() || request.credential() == null ? PaymentOutcome.ofPending(refusal) : outcome;
+        }
+    }
+
+    /** The calls to one member of another lane. */
+    private final class MemberQueue {
+        private final Endpoint member;
+        private final List<Forward> unsentForwards = new ArrayList<>();
+        private long nextCallMillis = Long.MIN_VALUE;
+        private long lastReplyMillis;
+
+        MemberQueue(Endpoint member) {
+            this.member = member;
+            this.lastReplyMillis = environment.getMonotonicMillis();
+        }
+
+        long getSilenceTimeoutMillis() {
+            return SILENCE_MILLIS + router.getRoundTripMillis(member);
+        }
+
+        void addForward(Forward forward) {
+            unsentForwards.add(forward);
+            if (unsentForwards.size() == 1) {
+                long nowMillis = environment.getMonotonicMillis();
+                environment.schedule(
+                        Duration.ofMillis(Math.max(nextCallMillis, nowMillis) - nowMillis), this::sendCalls);
+            }
+        }
+
+        private void sendCalls() {
+            nextCallMillis = environment.getMonotonicMillis() + BATCH_INTERVAL_MILLIS;
+            unsentForwards.stream()
+                    .filter(forward -> !forward.isFinished)
+                    .gather(Gatherers.windowFixed(GatewayMethods.MAX_BATCH_SIZE))
+                    .forEach(this::sendCall);
+            unsentForwards.clear();
+        }
+
+        private void sendCall(List<Forward> forwards) {
+            long marginMillis = REPLY_MARGIN_MILLIS + router.getRoundTripMillis(member);
+            List<ForwardedPayment> requests = new ArrayList<>(forwards.size());
+            long timeoutMillis = 0;
+            for (Forward forward : forwards) {
+                requests.add(new ForwardedPayment(
+                        forward.createRequest(marginMillis),
+                        forward.origin.connectionId(),
+                        forward.origin.followedPercent()));
+                timeoutMillis = Math.max(timeoutMillis, forward.getRemainingMillis());
+            }
+            environment
+                    .getNetwork()
+                    .call(
+                            member,
+                            LaneMethods.FORWARD_PAYMENTS,
+                            requests,
+                            Duration.ofMillis(timeoutMillis + LATE_REPLY_MILLIS),
+                            result -> handleResult(forwards, result));
+        }
+
+        private void handleResult(List<Forward> forwards, CallResult<ForwardReply> result) {
+            if (result instanceof CallResult.Success<ForwardReply>(ForwardReply reply)
+                    && reply.outcomes().size() == forwards.size()) {
+                handleReply(forwards, reply);
+            } else if (result instanceof CallResult.Failure<?> failure && failure.code() == ErrorCode.OVERLOADED) {
+                lastReplyMillis = environment.getMonotonicMillis();
+                forwards.forEach(forward -> forward.handleOutcome(OVERLOADED));
+            } else {
+                router.recordState(member, GatewayState.UNAVAILABLE);
+                forwards.forEach(Forward::handleCallFailure);
+            }
+        }
+
+        private void handleReply(List<Forward> forwards, ForwardReply reply) {
+            lastReplyMillis = environment.getMonotonicMillis();
+            router.recordState(member, reply.state());
+            advice.recordAdvice(reply.admitPercent());
+            for (int index = 0; index < forwards.size(); index++) {
+                Forward forward = forwards.get(index);
+                PaymentOutcome outcome = reply.outcomes().get(index);
+                if (outcome.status() == PaymentOutcome.Status.IN_PROGRESS) {
+                    // The repeated request usually joins the running attempt, but may start another.
+                    forward.mayBeSettled = true;
+                    addForward(forward);
+                } else {
+                    forward.handleOutcome(outcome);
+                }
+            }
+        }
+    }
+}
