@@ -105,6 +105,43 @@ class OperatorBehaviorTest {
     }
 
     @Test
+    void delayThatAllOperatorsShareCausesNoHedge() {
+        GatewayFixture fixture = new GatewayFixture(3);
+        Payer payer = fixture.createPayer();
+        measureLatencies(fixture, payer, 20);
+        fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(120));
+
+        measureLatencies(fixture, payer, 3);
+
+        assertThat(fixture.metricsByGateway.get(0).collectSamples())
+                .containsEntry("signonce_receiver_hedged_rounds_total", 0.0);
+    }
+
+    @Test
+    void metricsNameTheOperatorThatIsLateTimesOutOrRefuses() {
+        GatewayFixture fixture = new GatewayFixture(3);
+        Payer payer = fixture.createPayer();
+        measureLatencies(fixture, payer, 1);
+        fixture.setBehavior(Behavior.SILENT, 0);
+        fixture.setBehavior(Behavior.FALSE_REFUSALS, 1);
+
+        measureLatencies(fixture, payer, 1);
+        fixture.runBatches(3);
+
+        Map<String, Double> samples = fixture.metricsByGateway.get(0).collectSamples();
+        String series = "signonce_receiver_operator_%s{%soperator=\"%s\"}";
+        List<String> names = fixture.guarantors.stream()
+                .map(guarantor -> guarantor.endpoint.organization())
+                .toList();
+        assertThat(samples)
+                .containsEntry(series.formatted("late_rounds_total", "", names.get(0)), 1.0)
+                .containsEntry(series.formatted("timeouts_total", "", names.get(0)), 1.0)
+                .containsEntry(series.formatted("refusals_total", "code=\"conflict\",", names.get(1)), 1.0)
+                .containsEntry(series.formatted("latency_seconds_count", "", names.get(2)), 2.0)
+                .containsEntry(series.formatted("late_rounds_total", "", names.get(2)), 0.0);
+    }
+
+    @Test
     void distantOperatorLeavesTheQuorumForANearerOne() {
         GatewayFixture fixture = new GatewayFixture(3);
         Payer payer = fixture.createPayer();

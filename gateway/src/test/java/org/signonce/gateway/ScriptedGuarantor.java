@@ -85,6 +85,11 @@ final class ScriptedGuarantor {
         this.networkId = simulation.getNetworkId();
         this.environment = simulation.addMachine(endpoint).boot();
         this.table = new RoutingTable(1, List.of(endpoint.toAddress()), List.of(new RoutingTable.Route(0, 0)));
+        environment
+                .getNetwork()
+                .register(
+                        GuarantorMethods.GET_FEATURE_LEVEL,
+                        (_, _, reply) -> reply.respond(GuarantorMethods.FEATURE_LEVEL));
         environment.getNetwork().register(GuarantorMethods.GET_ROUTING_TABLE, (_, _, reply) -> reply.respond(table));
         environment
                 .getNetwork()

@@ -322,6 +322,7 @@ final class AccessProbe implements AutoCloseable {
                         ownKey));
         callMethod(AccessMethods.SET_ACCESS_POLICY, new AccessPolicy(1_000, false, List.of(), List.of()));
         callMethod(GuarantorMethods.GET_ROUTING_TABLE, Empty.INSTANCE);
+        callMethod(GuarantorMethods.GET_FEATURE_LEVEL, Empty.INSTANCE);
         callMethod(LedgerMethods.GET_TIME, Hash.ZERO);
         callMethod(RelayMethods.GET_TIME, new RelayMethods.Request<>(0, Hash.ZERO));
         callMethod(LedgerMethods.GET_STATUS, 0L);

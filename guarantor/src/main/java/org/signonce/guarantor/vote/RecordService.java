@@ -39,6 +39,9 @@ public final class RecordService {
         network.register(
                 GuarantorMethods.GET_RECORDS,
                 (_, query, responder) -> respondIfPrimary(query.partitionKey(), responder, () -> getRecords(query)));
+        network.register(
+                GuarantorMethods.GET_FEATURE_LEVEL,
+                (_, _, responder) -> responder.respond(GuarantorMethods.FEATURE_LEVEL));
         network.register(GuarantorMethods.GET_ROUTING_TABLE, (_, _, responder) -> {
             RoutingTable routingTable = replicas.getRoutingTable();
             if (routingTable == null) {

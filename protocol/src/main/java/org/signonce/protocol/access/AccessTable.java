@@ -101,6 +101,7 @@ public final class AccessTable {
                     define(AccessMethods.RUN_ATTESTED_CALL, Kind.TERMINAL, ANYONE),
                     define(GuarantorMethods.VOTE, Kind.OPEN, BEARER),
                     define(GuarantorMethods.GET_ROUTING_TABLE, Kind.OPEN, ANYONE),
+                    define(GuarantorMethods.GET_FEATURE_LEVEL, Kind.OPEN, ANYONE),
                     restrictToOwner(GuarantorMethods.GET_OFFSETS, request -> request.lockIds().stream()),
                     restrictToOwner(
                             GuarantorMethods.GET_RECORDS,

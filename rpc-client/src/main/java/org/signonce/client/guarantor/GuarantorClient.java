@@ -2,6 +2,7 @@ package org.signonce.client.guarantor;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -156,17 +157,25 @@ public final class GuarantorClient {
      */
     public void requestVotes(
             PublicKey operator, List<Payment> payments, Duration timeout, Consumer<List<VoteOutcome>> callback) {
-        requestOutcomes(operator, VoteBatch.ofPayments(payments), timeout, callback);
+        requestOutcomes(operator, VoteBatch.ofPayments(networkId, payments), timeout, callback);
     }
 
-    /** Like the other overload, for the payments of {@code batch} at {@code indexes}. */
+    /** Like the other overload, for the payments of {@code batch} at {@code indexes}, which must not be modified. */
     public void requestVotes(
-            PublicKey operator, VoteBatch batch, int[] indexes, Duration timeout, Consumer<VoteAnswer> callback) {
+            PublicKey operator, VoteBatch batch, BitSet indexes, Duration timeout, Consumer<VoteAnswer> callback) {
         OperatorRouter router = routers.get(operator);
         if (router == null) {
             environment.execute(() -> callback.accept(VoteAnswer.ofRefusals(indexes, RefusalCode.UNAVAILABLE)));
         } else {
-            new VoteCall(environment, networkId, knownLocks, router, batch, timeout, callback).start(indexes);
+            new VoteCall(environment, knownLocks, router, batch, timeout, callback).start(indexes);
+        }
+    }
+
+    /** Counts a batch in which {@code operator} outlasted the caller's hedge delay. */
+    public void countLateRound(PublicKey operator) {
+        OperatorRouter router = routers.get(operator);
+        if (router != null) {
+            router.getMetrics().countLateRound();
         }
     }
 
@@ -182,7 +191,7 @@ public final class GuarantorClient {
             Collection<ReversalProof> proofs,
             Duration timeout,
             Consumer<List<VoteOutcome>> callback) {
-        requestOutcomes(operator, VoteBatch.ofReversals(payments, proofs), timeout, callback);
+        requestOutcomes(operator, VoteBatch.ofReversals(networkId, payments, proofs), timeout, callback);
     }
 
     /**
@@ -269,7 +278,7 @@ public final class GuarantorClient {
 
     private void requestOutcomes(
             PublicKey operator, VoteBatch batch, Duration timeout, Consumer<List<VoteOutcome>> callback) {
-        requestVotes(operator, batch, batch.listIndexes(), timeout, answer -> callback.accept(answer.listOutcomes()));
+        requestVotes(operator, batch, batch.getAllIndexes(), timeout, answer -> callback.accept(answer.listOutcomes()));
     }
 
     private <T> void startQuery(

@@ -39,13 +39,13 @@ final class KnownLocks {
         return mask;
     }
 
-    void addHolder(Payment votedPayment, long holderBit) {
+    void addHolders(Payment votedPayment, long holderBits) {
         for (Input input : votedPayment.spend().inputs()) {
             int slot = findSlot(input.lockId());
             if (slot < 0) {
                 slot = insertLock(input.lockId());
             }
-            holderMasks[slot] |= holderBit;
+            holderMasks[slot] |= holderBits;
         }
     }
 

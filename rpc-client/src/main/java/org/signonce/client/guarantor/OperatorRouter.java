@@ -25,6 +25,8 @@ final class OperatorRouter {
     private final Environment environment;
     private final NetworkDirectory.Operator operator;
     private final long holderBit;
+    private final NodeFeatureLevels featureLevels;
+    private @Nullable OperatorMetrics metrics;
     private @Nullable RoutingTable table;
     private List<Endpoint> seedEndpoints;
     private List<Endpoint> tableEndpoints = List.of();
@@ -41,12 +43,25 @@ final class OperatorRouter {
         this.environment = environment;
         this.operator = operator;
         this.holderBit = 1L << (operatorIndex % Long.SIZE);
+        this.featureLevels = new NodeFeatureLevels(environment);
         this.seedEndpoints = operator.seedEndpoints();
         this.knownEndpoints = operator.seedEndpoints();
     }
 
     PublicKey getOperatorKey() {
         return operator.key();
+    }
+
+    NodeFeatureLevels getFeatureLevels() {
+        return featureLevels;
+    }
+
+    /** Creates the series at the first call, so that a client that requests no votes has none. */
+    OperatorMetrics getMetrics() {
+        if (metrics == null) {
+            metrics = new OperatorMetrics(environment.getMetrics(), operator.organization());
+        }
+        return metrics;
     }
 
     /** Returns the operator's bit in {@link KnownLocks}. */
@@ -107,6 +122,7 @@ final class OperatorRouter {
                 .distinct()
                 .toList();
         refreshIndex %= knownEndpoints.size();
+        featureLevels.retainNodes(knownEndpoints);
     }
 
     /** Asks the next node in turn for its table, at a bounded rate. */

@@ -1,19 +1,20 @@
 package org.signonce.client.guarantor;
 
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Payment;
-import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.guarantor.VoteRequestEncoder;
 import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -21,45 +22,50 @@ import org.signonce.runtime.rpc.EncodedRequest;
 
 /**
  * Payments for which several operators are asked. The work that does not depend on the operator is done once: each payment
- * is encoded once, its locks are looked up once, and operators that vote for the same payments share a tree.
+ * is encoded once, its locks are looked up and updated once, and operators share equal requests and equal trees.
  *
- * <p>It may be created on a worker thread, and is then used on the event loop of one {@link GuarantorClient}.
+ * <p>It may be created on a worker thread, and is then used on the event loop of one {@link GuarantorClient}. No set of
+ * indexes that it takes or returns may be modified afterwards.
  */
 public final class VoteBatch {
+    private final NetworkId networkId;
     private final List<Payment> payments;
+    private final BitSet allIndexes = new BitSet();
     private final long[] partitionKeys;
-    private final byte[][] encodingsWithProofs;
-    private final byte[][] encodingsWithoutProofs;
+    private final long minPartitionKey;
+    private final long maxPartitionKey;
+    private final VoteRequestEncoder encoder;
 
     /** Empty unless the payments are to be marked as reversed. */
     private final Map<Hash, ReversalProof> proofsBySpendId;
 
-    private final List<CachedTree> trees = new ArrayList<>();
-    private long @Nullable [] lockHolderMasks;
-    private @Nullable CachedRequest lastRequest;
+    private final Map<BitSet, BatchTree> treesByIndexes = new LinkedHashMap<>();
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record CachedTree(int[] indexes, VoteTree tree) {}
+    /** Holds the requests since the last response, so that a silent operator retains few of them. */
+    private final Map<RequestContent, EncodedRequest<VoteResponse>> recentRequests = new HashMap<>();
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record CachedRequest(long routingVersion, byte[][] encodings, EncodedRequest<VoteResponse> request) {}
+    /** {@link KnownLocks#findHolderMask} of each payment, from the first request on. */
+    private long @Nullable [] holderMasks;
 
-    private VoteBatch(List<Payment> payments, Map<Hash, ReversalProof> proofsBySpendId) {
+    private int openRequestCount;
+
+    /** Determines the bytes of a request for the payments at {@code indexes}. */
+    record RequestContent(long routingVersion, BitSet indexes, BitSet prooflessIndexes, boolean isCompact) {}
+
+    private VoteBatch(NetworkId networkId, List<Payment> payments, Map<Hash, ReversalProof> proofsBySpendId) {
+        this.networkId = networkId;
         this.payments = List.copyOf(payments);
         this.proofsBySpendId = proofsBySpendId;
+        this.encoder = new VoteRequestEncoder(networkId, this.payments);
         this.partitionKeys = new long[payments.size()];
-        this.encodingsWithProofs = new byte[payments.size()][];
-        this.encodingsWithoutProofs = new byte[payments.size()][];
-        for (int index = 0; index < partitionKeys.length; index++) {
-            Payment payment = this.payments.get(index);
-            partitionKeys[index] = payment.spend().partitionKey();
-            encodingsWithProofs[index] = VoteRequest.encodePayment(payment);
-            encodingsWithoutProofs[index] = VoteRequest.encodePayment(VoteRequest.withoutProofs(payment));
-        }
+        Arrays.setAll(partitionKeys, index -> this.payments.get(index).spend().partitionKey());
+        this.minPartitionKey = Arrays.stream(partitionKeys).min().orElse(0);
+        this.maxPartitionKey = Arrays.stream(partitionKeys).max().orElse(0);
+        allIndexes.set(0, payments.size());
     }
 
-    public static VoteBatch ofPayments(List<Payment> payments) {
-        return new VoteBatch(payments, Map.of());
+    public static VoteBatch ofPayments(NetworkId networkId, List<Payment> payments) {
+        return new VoteBatch(networkId, payments, Map.of());
     }
 
     /**
@@ -67,7 +73,7 @@ public final class VoteBatch {
      *
      * @param proofs the ledger's proofs, which must name every payment
      */
-    public static VoteBatch ofReversals(List<Payment> payments, Collection<ReversalProof> proofs) {
+    public static VoteBatch ofReversals(NetworkId networkId, List<Payment> payments, Collection<ReversalProof> proofs) {
         Map<Hash, ReversalProof> proofsBySpendId = new HashMap<>();
         for (ReversalProof proof : proofs) {
             proof.spendIds().forEach(spendId -> proofsBySpendId.put(spendId, proof));
@@ -77,54 +83,78 @@ public final class VoteBatch {
                 throw new IllegalArgumentException("proofs must name every payment, but omit " + payment.id());
             }
         }
-        return new VoteBatch(payments, proofsBySpendId);
+        return new VoteBatch(networkId, payments, proofsBySpendId);
     }
 
-    /** Returns the index of every payment. */
-    public int[] listIndexes() {
-        int[] indexes = new int[payments.size()];
-        Arrays.setAll(indexes, index -> index);
-        return indexes;
-    }
-
-    Payment getPayment(int index) {
-        return payments.get(index);
+    public BitSet getAllIndexes() {
+        return allIndexes;
     }
 
     long getPartitionKey(int index) {
         return partitionKeys[index];
     }
 
-    /** Returns {@link KnownLocks#findHolderMask} of each payment, as it was at the first call. */
-    long[] getLockHolderMasks(KnownLocks knownLocks) {
-        if (lockHolderMasks == null) {
-            lockHolderMasks = new long[payments.size()];
-            Arrays.setAll(lockHolderMasks, index -> knownLocks.findHolderMask(payments.get(index)));
-        }
-        return lockHolderMasks;
+    long getMinPartitionKey() {
+        return minPartitionKey;
     }
 
-    /** Returns the request for the payments at {@code indexes}; {@code omitsProofs} has one flag for each of them. */
-    EncodedRequest<VoteResponse> encodeRequest(long routingVersion, int[] indexes, boolean[] omitsProofs) {
-        byte[][] encodings = new byte[indexes.length][];
-        for (int position = 0; position < indexes.length; position++) {
-            encodings[position] =
-                    (omitsProofs[position] ? encodingsWithoutProofs : encodingsWithProofs)[indexes[position]];
-        }
-        if (lastRequest == null
-                || lastRequest.routingVersion != routingVersion
-                || !Arrays.equals(lastRequest.encodings, encodings)) {
-            byte[] body = VoteRequest.joinEncodings(routingVersion, encodings);
-            lastRequest = new CachedRequest(routingVersion, encodings, createRequest(body, indexes));
-        }
-        return lastRequest.request;
+    long getMaxPartitionKey() {
+        return maxPartitionKey;
     }
 
-    private EncodedRequest<VoteResponse> createRequest(byte[] voteRequest, int[] indexes) {
+    /** Returns those of {@code indexes} whose locks the operator with {@code holderBit} held at the batch's first request. */
+    BitSet selectHeldIndexes(KnownLocks knownLocks, long holderBit, BitSet indexes) {
+        long[] masks = getHolderMasks(knownLocks);
+        long[] words = new long[Math.ceilDiv(masks.length, Long.SIZE)];
+        int shift = Long.numberOfTrailingZeros(holderBit);
+        for (int index = 0; index < masks.length; index++) {
+            words[index / Long.SIZE] |= ((masks[index] >>> shift) & 1) << (index % Long.SIZE);
+        }
+        BitSet heldIndexes = BitSet.valueOf(words);
+        heldIndexes.and(indexes);
+        return heldIndexes;
+    }
+
+    private long[] getHolderMasks(KnownLocks knownLocks) {
+        if (holderMasks == null) {
+            holderMasks = new long[payments.size()];
+            Arrays.setAll(holderMasks, index -> knownLocks.findHolderMask(payments.get(index)));
+        }
+        return holderMasks;
+    }
+
+    /** Returns the request to send. The caller passes its end to {@link #finishRequest}. */
+    EncodedRequest<VoteResponse> beginRequest(RequestContent content) {
+        openRequestCount++;
+        return recentRequests.computeIfAbsent(content, this::encodeRequest);
+    }
+
+    /** After the last open request, adds the voters of all trees to {@code knownLocks}, with one update for each lock. */
+    void finishRequest(KnownLocks knownLocks) {
+        recentRequests.clear();
+        if (--openRequestCount > 0) {
+            return;
+        }
+        long[] masks = getHolderMasks(knownLocks);
+        for (BatchTree tree : treesByIndexes.values()) {
+            BitSet indexes = tree.getIndexes();
+            for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+                if ((tree.voterBits & ~masks[index]) != 0) {
+                    knownLocks.addHolders(payments.get(index), tree.voterBits);
+                    masks[index] |= tree.voterBits;
+                }
+            }
+        }
+    }
+
+    private EncodedRequest<VoteResponse> encodeRequest(RequestContent content) {
+        byte[] voteRequest = content.isCompact
+                ? encoder.encodeRequest(content.routingVersion, content.indexes, content.prooflessIndexes)
+                : createVoteRequest(content).encode();
         if (proofsBySpendId.isEmpty()) {
             return new EncodedRequest<>(GuarantorMethods.VOTE, voteRequest, /* isRepeatable= */ true);
         }
-        List<ReversalProof> proofs = Arrays.stream(indexes)
+        List<ReversalProof> proofs = content.indexes.stream()
                 .mapToObj(index -> Objects.requireNonNull(
                         proofsBySpendId.get(payments.get(index).id())))
                 .distinct()
@@ -132,17 +162,18 @@ public final class VoteBatch {
         return new EncodedRequest<>(GuarantorMethods.MARK_REVERSED, MarkRequest.appendProofs(voteRequest, proofs));
     }
 
+    private VoteRequest createVoteRequest(RequestContent content) {
+        return new VoteRequest(
+                content.routingVersion,
+                content.indexes.stream()
+                        .mapToObj(index -> content.prooflessIndexes.get(index)
+                                ? VoteRequest.withoutProofs(payments.get(index))
+                                : payments.get(index))
+                        .toList());
+    }
+
     /** Returns the tree whose leaves are the payments at {@code indexes}. */
-    VoteTree getOrBuildTree(NetworkId networkId, int[] indexes) {
-        for (CachedTree cached : trees) {
-            if (Arrays.equals(cached.indexes, indexes)) {
-                return cached.tree;
-            }
-        }
-        Hash[] spendIds = new Hash[indexes.length];
-        Arrays.setAll(spendIds, position -> payments.get(indexes[position]).id());
-        VoteTree tree = VoteTree.build(networkId, Arrays.asList(spendIds));
-        trees.add(new CachedTree(indexes, tree));
-        return tree;
+    BatchTree getOrBuildTree(BitSet indexes) {
+        return treesByIndexes.computeIfAbsent(indexes, _ -> new BatchTree(networkId, payments, indexes));
     }
 }

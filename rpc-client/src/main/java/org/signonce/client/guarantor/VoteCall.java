@@ -2,20 +2,24 @@ package org.signonce.client.guarantor;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
-import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.Signature;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 
 /** One request for the votes of one operator: splits the payments by shard and follows redirects. */
@@ -24,26 +28,20 @@ final class VoteCall {
     private static final long FIRST_RETRY_DELAY_MILLIS = 10;
 
     private final Environment environment;
-    private final NetworkId networkId;
     private final KnownLocks knownLocks;
     private final OperatorRouter router;
     private final VoteBatch batch;
     private final long deadlineMillis;
     private final Consumer<VoteAnswer> callback;
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record ShardRequest(int[] indexes, boolean[] omitsProofs, long routingVersion, int attempt) {}
-
     VoteCall(
             Environment environment,
-            NetworkId networkId,
             KnownLocks knownLocks,
             OperatorRouter router,
             VoteBatch batch,
             Duration timeout,
             Consumer<VoteAnswer> callback) {
         this.environment = environment;
-        this.networkId = networkId;
         this.knownLocks = knownLocks;
         this.router = router;
         this.batch = batch;
@@ -51,117 +49,153 @@ final class VoteCall {
         this.callback = callback;
     }
 
-    void start(int[] indexes) {
+    void start(BitSet indexes) {
         sendByShard(indexes, 1);
     }
 
-    private void sendByShard(int[] indexes, int attempt) {
-        // The shard index is in the upper half and the batch index in the lower. A receiver's batch is already sorted.
-        long[] routes = new long[indexes.length];
-        for (int position = 0; position < indexes.length; position++) {
-            long shardIndex = router.findShardIndex(batch.getPartitionKey(indexes[position]));
-            routes[position] = (shardIndex << Integer.SIZE) | indexes[position];
+    private void sendByShard(BitSet indexes, int attempt) {
+        int firstShardIndex = router.findShardIndex(batch.getMinPartitionKey());
+        if (firstShardIndex == router.findShardIndex(batch.getMaxPartitionKey())) {
+            sendToShard(firstShardIndex, indexes, attempt);
+            return;
         }
-        Arrays.sort(routes);
-        int start = 0;
-        for (int end = 1; end <= routes.length; end++) {
-            long shardIndex = routes[start] >> Integer.SIZE;
-            if (end == routes.length
-                    || end - start == VoteRequest.MAX_PAYMENTS
-                    || (routes[end] >> Integer.SIZE) != shardIndex) {
-                int[] shardIndexes = new int[end - start];
-                for (int position = start; position < end; position++) {
-                    shardIndexes[position - start] = (int) routes[position];
-                }
-                sendRequest(router.getEndpoint((int) shardIndex), shardIndexes, attempt);
-                start = end;
-            }
+        Map<Integer, BitSet> indexesByShard = new TreeMap<>();
+        for (int start = indexes.nextSetBit(0); start >= 0; ) {
+            // A receiver's batch is sorted by key, so each shard has one run of indexes.
+            int shardIndex = router.findShardIndex(batch.getPartitionKey(start));
+            BitSet shardIndexes = indexesByShard.computeIfAbsent(shardIndex, _ -> new BitSet());
+            do {
+                shardIndexes.set(start);
+                start = indexes.nextSetBit(start + 1);
+            } while (start >= 0 && router.findShardIndex(batch.getPartitionKey(start)) == shardIndex);
+        }
+        indexesByShard.forEach((shardIndex, shardIndexes) -> sendToShard(shardIndex, shardIndexes, attempt));
+    }
+
+    private void sendToShard(int shardIndex, BitSet indexes, int attempt) {
+        if (indexes.cardinality() > VoteRequest.MAX_PAYMENTS) {
+            int endIndex =
+                    indexes.stream().skip(VoteRequest.MAX_PAYMENTS).findFirst().orElseThrow();
+            BitSet remaining = (BitSet) indexes.clone();
+            remaining.clear(0, endIndex);
+            sendRequest(router.getEndpoint(shardIndex), indexes.get(0, endIndex), attempt);
+            sendToShard(shardIndex, remaining, attempt);
+        } else if (!indexes.isEmpty()) {
+            sendRequest(router.getEndpoint(shardIndex), indexes, attempt);
         }
     }
 
-    private void sendRequest(Endpoint endpoint, int[] indexes, int attempt) {
-        boolean[] omitsProofs = new boolean[indexes.length];
-        if (router.allowsProofOmission()) {
-            long[] holderMasks = batch.getLockHolderMasks(knownLocks);
-            for (int position = 0; position < indexes.length; position++) {
-                omitsProofs[position] = (holderMasks[indexes[position]] & router.getHolderBit()) != 0;
-            }
-        }
-        ShardRequest request = new ShardRequest(indexes, omitsProofs, router.getVersion(), attempt);
-        EncodedRequest<VoteResponse> encoded = batch.encodeRequest(request.routingVersion, indexes, omitsProofs);
+    private void sendRequest(Endpoint endpoint, BitSet indexes, int attempt) {
+        var content = new VoteBatch.RequestContent(
+                router.getVersion(),
+                indexes,
+                router.allowsProofOmission()
+                        ? batch.selectHeldIndexes(knownLocks, router.getHolderBit(), indexes)
+                        : new BitSet(),
+                router.getFeatureLevels().getLevel(endpoint) >= GuarantorMethods.COMPACT_ENTRY_LEVEL);
+        long sentNanos = environment.getMonotonicNanos();
         Duration timeout = Duration.ofMillis(Math.max(1, deadlineMillis - environment.getMonotonicMillis()));
-        environment.getNetwork().call(endpoint, encoded, timeout, result -> {
+        environment.getNetwork().call(endpoint, batch.beginRequest(content), timeout, result -> {
             switch (result) {
-                case CallResult.Success<VoteResponse>(VoteResponse response) -> handleResponse(request, response);
-                case CallResult.Failure<VoteResponse> failure -> {
-                    router.refresh();
-                    boolean overloaded = failure.code() == ErrorCode.OVERLOADED;
-                    callback.accept(VoteAnswer.ofRefusals(
-                            indexes, overloaded ? RefusalCode.OVERLOADED : RefusalCode.UNAVAILABLE));
+                case CallResult.Success<VoteResponse>(VoteResponse response) -> {
+                    router.getMetrics().recordLatency(environment.getMonotonicNanos() - sentNanos);
+                    handleResponse(content, attempt, response);
                 }
+                case CallResult.Failure<VoteResponse> failure -> handleFailure(endpoint, indexes, failure.code());
             }
+            batch.finishRequest(knownLocks);
         });
     }
 
-    private void handleResponse(ShardRequest request, VoteResponse response) {
-        if (response.routingTable() != null) {
-            router.update(response.routingTable());
+    private void handleFailure(Endpoint endpoint, BitSet indexes, ErrorCode code) {
+        router.refresh();
+        if (code == ErrorCode.MALFORMED) {
+            // The node may have returned to an older release.
+            router.getFeatureLevels().forgetLevel(endpoint);
         }
-        List<VoteRefusal> refusals = response.refusals();
-        Signature signature = response.signature();
-        List<VoteOutcome.Refused> refused = new ArrayList<>();
-        int[] votedIndexes = new int[request.indexes.length];
-        int[] retryIndexes = new int[refusals.size()];
-        int votedCount = 0;
-        int retryCount = 0;
-        int refusalCount = 0;
-        boolean retriesAtOnce = router.getVersion() > request.routingVersion;
-        for (int position = 0; position < request.indexes.length; position++) {
-            int index = request.indexes[position];
-            if (refusalCount < refusals.size() && refusals.get(refusalCount).index() == position) {
-                VoteRefusal refusal = refusals.get(refusalCount++);
-                if (refusal.code() == RefusalCode.WRONG_SHARD || refusal.code() == RefusalCode.UNAVAILABLE) {
-                    retryIndexes[retryCount++] = index;
-                } else if (refusal.code() == RefusalCode.PROOF_REQUIRED && request.omitsProofs[position]) {
-                    router.suspendProofOmission();
-                    retryIndexes[retryCount++] = index;
-                    retriesAtOnce = true;
-                } else {
-                    refused.add(new VoteOutcome.Refused(index, refusal.code(), refusal.conflictingSpendId()));
-                }
-            } else if (signature == null) {
-                refused.add(new VoteOutcome.Refused(index, RefusalCode.UNAVAILABLE, null));
-            } else {
-                votedIndexes[votedCount++] = index;
-                if (!request.omitsProofs[position]) {
-                    knownLocks.addHolder(batch.getPayment(index), router.getHolderBit());
-                }
-            }
-        }
-        if (votedCount < votedIndexes.length) {
-            votedIndexes = Arrays.copyOf(votedIndexes, votedCount);
-        }
-        SignedRoot root = signature == null || votedCount == 0
-                ? null
-                : new SignedRoot(router.getOperatorKey(), batch.getOrBuildTree(networkId, votedIndexes), signature);
-        if (retryCount < request.indexes.length) {
-            callback.accept(new VoteAnswer(root, votedIndexes, refused));
-        }
-        if (retryCount > 0) {
-            retryPayments(Arrays.copyOf(retryIndexes, retryCount), retriesAtOnce, request.attempt);
+        if (code == ErrorCode.TIMEOUT) {
+            router.getMetrics().countTimeout();
+            callback.accept(VoteAnswer.ofRefusals(indexes, RefusalCode.UNAVAILABLE));
+        } else {
+            deliverAnswer(VoteAnswer.ofRefusals(
+                    indexes, code == ErrorCode.OVERLOADED ? RefusalCode.OVERLOADED : RefusalCode.UNAVAILABLE));
         }
     }
 
+    private void handleResponse(VoteBatch.RequestContent request, int attempt, VoteResponse response) {
+        if (response.routingTable() != null) {
+            router.update(response.routingTable());
+        }
+        BitSet votedIndexes = (BitSet) request.indexes().clone();
+        BitSet retryIndexes = new BitSet();
+        List<VoteAnswer.Refusals> refusals = new ArrayList<>();
+        boolean retriesAtOnce = router.getVersion() > request.routingVersion();
+        int position = 0;
+        int index = request.indexes().nextSetBit(0);
+        for (VoteRefusal refusal : response.refusals()) {
+            for (; index >= 0 && position < refusal.index(); position++) {
+                index = request.indexes().nextSetBit(index + 1);
+            }
+            if (index < 0) {
+                break;
+            }
+            votedIndexes.clear(index);
+            if (refusal.code() == RefusalCode.WRONG_SHARD || refusal.code() == RefusalCode.UNAVAILABLE) {
+                retryIndexes.set(index);
+            } else if (refusal.code() == RefusalCode.PROOF_REQUIRED
+                    && request.prooflessIndexes().get(index)) {
+                router.suspendProofOmission();
+                retryIndexes.set(index);
+                retriesAtOnce = true;
+            } else {
+                addRefusal(refusals, index, refusal.code(), refusal.conflictingSpendId());
+            }
+        }
+        Signature signature = response.signature();
+        VoteAnswer.Votes votes = null;
+        if (!votedIndexes.isEmpty() && signature == null) {
+            refusals.add(new VoteAnswer.Refusals(votedIndexes, RefusalCode.UNAVAILABLE, null));
+        } else if (!votedIndexes.isEmpty() && signature != null) {
+            BatchTree tree = batch.getOrBuildTree(votedIndexes);
+            tree.voterBits |= router.getHolderBit();
+            votes = new VoteAnswer.Votes(tree, new SignedRoot(router.getOperatorKey(), tree.getTree(), signature));
+        }
+        if (votes != null || !refusals.isEmpty()) {
+            deliverAnswer(new VoteAnswer(votes, refusals));
+        }
+        if (!retryIndexes.isEmpty()) {
+            retryPayments(retryIndexes, retriesAtOnce, attempt);
+        }
+    }
+
+    /** Extends the last element of {@code refusals} if it is the same refusal. */
+    private static void addRefusal(
+            List<VoteAnswer.Refusals> refusals, int index, RefusalCode code, @Nullable Hash conflictingSpendId) {
+        if (refusals.isEmpty()
+                || refusals.getLast().code() != code
+                || !Objects.equals(refusals.getLast().conflictingSpendId(), conflictingSpendId)) {
+            refusals.add(new VoteAnswer.Refusals(new BitSet(), code, conflictingSpendId));
+        }
+        refusals.getLast().indexes().set(index);
+    }
+
     /** Without a redirect or a missing proof the shard is between two configurations, so the delay doubles. */
-    private void retryPayments(int[] indexes, boolean atOnce, int attempt) {
+    private void retryPayments(BitSet indexes, boolean atOnce, int attempt) {
         long delayMillis = atOnce ? 0 : FIRST_RETRY_DELAY_MILLIS << (attempt - 1);
         if (!atOnce) {
             router.refresh();
         }
         if (attempt >= MAX_ATTEMPTS || environment.getMonotonicMillis() + delayMillis >= deadlineMillis) {
-            callback.accept(VoteAnswer.ofRefusals(indexes, RefusalCode.UNAVAILABLE));
+            deliverAnswer(VoteAnswer.ofRefusals(indexes, RefusalCode.UNAVAILABLE));
         } else {
             environment.schedule(Duration.ofMillis(delayMillis), () -> sendByShard(indexes, attempt + 1));
         }
+    }
+
+    private void deliverAnswer(VoteAnswer answer) {
+        for (VoteAnswer.Refusals refused : answer.refusals()) {
+            router.getMetrics().countRefusals(refused.code(), refused.indexes().cardinality());
+        }
+        callback.accept(answer);
     }
 }

@@ -15,9 +15,13 @@ public sealed interface VoteOutcome {
     default boolean isMark() {
         return switch (this) {
             case Voted _ -> true;
-            case Refused refused ->
-                refused.code() == RefusalCode.CONFLICT || refused.code() == RefusalCode.LOCK_EXPIRED;
+            case Refused refused -> isMark(refused.code());
         };
+    }
+
+    /** Returns whether a refusal with {@code code} counts toward a final reversal. */
+    static boolean isMark(RefusalCode code) {
+        return code == RefusalCode.CONFLICT || code == RefusalCode.LOCK_EXPIRED;
     }
 
     /** A vote that is not yet verified. The votes of one callback share one {@link SignedRoot}. */

@@ -25,6 +25,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.access.AnnouncementTable;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -286,9 +287,11 @@ public final class Receiver {
                 refused.add(new CollectionResult.Refused<>(request, refusal));
             }
         }
+        NetworkId networkId = directory.parameters().networkId();
         VoteBatch batch = switch (purpose) {
-            case CollectionPurpose.Acceptance _ -> VoteBatch.ofPayments(payments);
-            case CollectionPurpose.Completion completion -> VoteBatch.ofReversals(payments, completion.proofs());
+            case CollectionPurpose.Acceptance _ -> VoteBatch.ofPayments(networkId, payments);
+            case CollectionPurpose.Completion completion ->
+                VoteBatch.ofReversals(networkId, payments, completion.proofs());
         };
         return new ValidatedRequests<>(valid, batch, refused);
     }

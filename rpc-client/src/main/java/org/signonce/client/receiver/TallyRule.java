@@ -7,13 +7,13 @@ import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
 
 /**
- * Decides a request from the answers that it has so far.
+ * Decides a tally from the answers that it has so far. Only a certificate is decided while the tally has unverified votes.
  *
  * @param excluded the members whose votes do not count
  * @param isCompletion whether the purpose is a {@link CollectionPurpose.Completion}
  */
 record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) {
-    MemberSet getUnasked(VoteTally<?> tally) {
+    MemberSet getUnasked(VoteTally tally) {
         return committee.getMembers().subtract(excluded).subtract(tally.getAsked());
     }
 
@@ -21,15 +21,12 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
      * Returns how many further members to ask: the shortfall, scaled by the share of the asked members that failed or are late,
      * since the others may fail as often.
      */
-    int countMembersToAsk(VoteTally<?> tally) {
-        int viableCount =
-                tally.getVoters().union(tally.getAwaited()).subtract(excluded).size();
+    int countMembersToAsk(VoteTally tally) {
+        int viableCount = countViable(tally);
         int shortfall = tally.requiredVotes - viableCount;
-        // After a conflict, the answers that are due may rule a quorum out. Waiting for them also puts a shard's raced
-        // payments into one further request instead of one per answer.
         if (shortfall <= 0
-                || tally.isDecided()
-                || (tally.hasConflict && !tally.getAwaited().isEmpty())
+                || !tally.getUnverifiedVoters().isEmpty()
+                || awaitsConflictAnswers(tally)
                 || isRuledOut(tally)) {
             return 0;
         }
@@ -38,11 +35,46 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
                 getUnasked(tally).size());
     }
 
-    /** Certifies or refuses an undecided request if its answers allow it, and returns whether they did. */
-    boolean tryDecide(VoteTally<?> tally) {
+    /** Returns whether the unverified votes of {@code tally} may complete a quorum, or delay a refusal or a further request. */
+    boolean needsVerification(VoteTally tally) {
+        MemberSet unverified = tally.getUnverifiedVoters();
+        boolean mayCompleteQuorum = tally.getVoters().union(unverified).size() >= tally.requiredVotes
+                || (!tally.hasQuorumOfAnswers
+                        && tally.getFinalAnswerers().union(unverified).size() >= committee.threshold());
+        return !unverified.isEmpty()
+                && (mayCompleteQuorum
+                        || isRuledOut(tally)
+                        || (countViable(tally) < tally.requiredVotes && !awaitsConflictAnswers(tally)));
+    }
+
+    /**
+     * After a conflict, the answers that are due may rule a quorum out. Waiting for them also puts a shard's raced payments into
+     * one further request instead of one per answer.
+     */
+    private static boolean awaitsConflictAnswers(VoteTally tally) {
+        return tally.hasConflict && !tally.getAwaited().isEmpty();
+    }
+
+    /** Returns whether the committee has enough members for a quorum without those that {@code tally} awaits. */
+    boolean canReplaceAwaited(VoteTally tally) {
+        return countOthers(tally.getAwaited().union(excluded)) >= tally.requiredVotes;
+    }
+
+    private int countViable(VoteTally tally) {
+        return tally.getVoters()
+                .union(tally.getUnverifiedVoters())
+                .union(tally.getAwaited())
+                .subtract(excluded)
+                .size();
+    }
+
+    /** Certifies or refuses an undecided tally if its answers allow it, and returns whether they did. */
+    boolean tryDecide(VoteTally tally) {
         int requiredVotes = tally.requiredVotes;
         if (tally.getVoters().subtract(excluded).size() >= requiredVotes) {
             tally.certify();
+        } else if (!tally.getUnverifiedVoters().isEmpty()) {
+            return false;
         } else if (isRuledOut(tally)) {
             MemberSet contradictors = tally.getContradictors();
             // The answers that are due may complete a proof. No further member is asked for one, since it might vote
@@ -58,7 +90,7 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
         return tally.isDecided();
     }
 
-    private boolean isRuledOut(VoteTally<?> tally) {
+    private boolean isRuledOut(VoteTally tally) {
         return countOthers(tally.getFinalRefusers().union(excluded)) < tally.requiredVotes && !lacksMarks(tally);
     }
 
@@ -68,18 +100,18 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
     }
 
     /** Among 2k - n members that report a reversal, one is honest. */
-    private RefusalCode getProvenRefusal(VoteTally<?> tally) {
+    private RefusalCode getProvenRefusal(VoteTally tally) {
         return Collections.frequency(tally.finalRefusals, RefusalCode.REVERSED) >= committee.getQuorumOverlap()
                 ? RefusalCode.REVERSED
                 : RefusalCode.CONFLICT;
     }
 
     /** Some of the refusals may be lies, so only a quorum of answers makes a reversal final. */
-    private boolean lacksMarks(VoteTally<?> tally) {
-        return isCompletion && tally.countFinalAnswers() < committee.threshold();
+    private boolean lacksMarks(VoteTally tally) {
+        return isCompletion && tally.getFinalAnswerers().size() < committee.threshold();
     }
 
-    private boolean awaitsAnswers(VoteTally<?> tally) {
+    private boolean awaitsAnswers(VoteTally tally) {
         return isCompletion && countOthers(tally.getFailed().union(tally.getVoters())) > 0;
     }
 
@@ -88,7 +120,7 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
     }
 
     /** Returns the most frequent code. Convictions alone can rule a quorum out, without any refusal. */
-    private static RefusalCode getFinalRefusal(VoteTally<?> tally) {
+    private static RefusalCode getFinalRefusal(VoteTally tally) {
         return tally.finalRefusals.stream()
                 .max(Comparator.comparingInt(code -> Collections.frequency(tally.finalRefusals, code)))
                 .orElse(RefusalCode.INSUFFICIENT_VOTES);

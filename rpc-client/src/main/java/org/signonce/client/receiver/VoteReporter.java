@@ -22,23 +22,24 @@ final class VoteReporter {
         this.watchtowers = watchtowers;
     }
 
-    /** Sends the votes of {@code tallies} that have not been sent yet. */
-    void reportVotes(List<? extends VoteTally<?>> tallies) {
+    /** Sends the votes of {@code table} that have not been sent yet. */
+    void reportVotes(TallyTable<?> table) {
         if (directory.watchtowerGroups().isEmpty()) {
             return;
         }
         Map<Integer, List<Certificate>> votesByGroup = new TreeMap<>();
         Map<Integer, List<Certificate>> conflictsByGroup = new TreeMap<>();
-        for (VoteTally<?> tally : tallies) {
+        for (VoteTally tally : table.getTallies()) {
             // The ledger itself compares a certificate with those that it has settled.
-            boolean isConflict = tally.hasConflict && tally.getCertificate() == null;
+            boolean isConflict = tally.hasConflict && !tally.isCertified();
             int firstIndex = isConflict && !tally.isConflictReported ? 0 : tally.reportedVoteCount;
             if (firstIndex < tally.votes.size()) {
-                int group = directory.getWatchtowerGroupIndex(
-                        tally.request.getPayment().spend().partitionKey());
-                (isConflict ? conflictsByGroup : votesByGroup)
-                        .computeIfAbsent(group, _ -> new ArrayList<>())
-                        .add(selectVotes(tally, firstIndex));
+                for (Certificate votes : table.createCertificates(tally, firstIndex)) {
+                    int group = directory.getWatchtowerGroupIndex(votes.spend().partitionKey());
+                    (isConflict ? conflictsByGroup : votesByGroup)
+                            .computeIfAbsent(group, _ -> new ArrayList<>())
+                            .add(votes);
+                }
                 tally.reportedVoteCount = tally.votes.size();
                 tally.isConflictReported |= isConflict;
             }
@@ -49,14 +50,5 @@ final class VoteReporter {
                 bundle -> watchtowers.reportVotes(group, bundle)));
         conflictsByGroup.forEach(
                 (group, votes) -> watchtowers.reportConflicts(group, new CertificateBundle(votes).encode()));
-    }
-
-    private static Certificate selectVotes(VoteTally<?> tally, int firstIndex) {
-        Certificate certificate = tally.getCertificate();
-        if (firstIndex == 0 && certificate != null && certificate.votes().size() == tally.votes.size()) {
-            return certificate;
-        }
-        return new Certificate(
-                tally.request.getPayment().signedSpend(), tally.votes.subList(firstIndex, tally.votes.size()));
     }
 }

@@ -2,8 +2,10 @@ package org.signonce.client.receiver;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,6 @@ import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.Cancellable;
@@ -25,8 +26,11 @@ import org.signonce.runtime.metrics.Counter;
  * Collects the votes for one batch of valid payments of one committee.
  *
  * <p>It asks the best-ranked quorum first, unless configured to ask everyone. When members fail a payment or outlast the hedge
- * delay, it asks the next members for the shortfall. The round goes on after its decisions, until every call has ended, so
- * that late votes reach the watchtowers.
+ * delay, it asks the next members for the shortfall. That delay starts once so many members have answered that the others could
+ * be replaced. No earlier hedge could complete a quorum, and a delay that all members share causes none.
+ *
+ * <p>Votes are verified together, when a decision depends on them. The round goes on after its decisions, until every call has
+ * ended, so that late votes reach the watchtowers.
  */
 final class VoteRound<T extends CertificateRequest> {
     /** The final refusals that an honest operator can give a valid payment. */
@@ -36,27 +40,37 @@ final class VoteRound<T extends CertificateRequest> {
     /** Votes wait this long for the rest of their round, so that each spend is normally reported once. */
     private static final Duration REPORT_DELAY = Duration.ofMillis(100);
 
+    /** Fewer signatures cost the event loop less than {@link Environment#MIN_OFFLOADED_ITEMS} microseconds. */
+    private static final int MIN_OFFLOADED_ROOTS = 12;
+
     private final Context context;
+    private final Environment environment;
     private final Committee committee;
     private final OperatorSelector selector;
     private final HedgeDelay hedgeDelay;
     private final CollectionPurpose purpose;
     private final VoteBatch batch;
-    private final int[] allIndexes;
-    private final List<VoteTally<T>> tallies;
+    private final TallyTable<T> table;
     private final Duration callTimeout;
     private final Consumer<List<CollectionResult<T>>> listener;
     private final long startNanos;
     private final Duration usedHedgeDelay;
 
-    /** Ended calls, which become latency samples once every payment is decided. */
-    private final List<MemberCall> endedCalls = new ArrayList<>();
+    /** The calls that have not become latency samples yet, which they do once they have ended and every payment is decided. */
+    private final List<MemberCall> unsampledCalls = new ArrayList<>();
 
-    private Cancellable hedgeTimer = Cancellable.NONE;
-    private @Nullable Cancellable reportTimer;
+    private List<UnverifiedVotes> unverifiedVotes = new ArrayList<>();
+    private int runningVerificationCount;
     private int undecidedCount;
     private int openCallCount;
+    private Cancellable hedgeTimer = Cancellable.NONE;
+    private @Nullable Cancellable reportTimer;
+
+    /** The time from the round's start to the start of its hedge delay, or null before that. */
+    private @Nullable Duration baseLatency;
+
     private boolean isHedged;
+    private boolean isLastVoteFromHedge;
 
     /** What all rounds of one receiver share. */
     record Context(
@@ -82,16 +96,29 @@ final class VoteRound<T extends CertificateRequest> {
     /** A request to one member, which each of its shards answers separately. */
     private final class MemberCall {
         final int member;
-        final int[] indexes;
-        final long askedNanos = context.environment.getMonotonicNanos();
+        final BitSet indexes;
+        final long askedNanos = environment.getMonotonicNanos();
         final boolean isHedge = isHedged;
-        int answeredCount;
-        int voteCount;
+        int unansweredCount;
+        int unverifiedRootCount;
+        boolean hasFailure;
+        boolean isLate;
         double latencyMillis;
 
-        MemberCall(int member, int[] indexes) {
+        MemberCall(int member, BitSet indexes) {
             this.member = member;
             this.indexes = indexes;
+            this.unansweredCount = indexes.cardinality();
+        }
+    }
+
+    private final class UnverifiedVotes {
+        final MemberCall call;
+        final VoteAnswer.Votes votes;
+
+        UnverifiedVotes(MemberCall call, VoteAnswer.Votes votes) {
+            this.call = call;
+            this.votes = votes;
         }
     }
 
@@ -105,131 +132,84 @@ final class VoteRound<T extends CertificateRequest> {
             Duration callTimeout,
             Consumer<List<CollectionResult<T>>> listener) {
         this.context = context;
+        this.environment = context.environment;
         this.committee = state.committee;
         this.selector = state.selector;
         this.hedgeDelay = state.hedgeDelay;
         this.purpose = purpose;
         this.batch = batch;
-        this.allIndexes = batch.listIndexes();
-        this.tallies = new ArrayList<>(requests.size());
-        for (T request : requests) {
-            tallies.add(new VoteTally<>(request, committee.threshold()));
-        }
+        this.table = new TallyTable<>(requests, committee.threshold());
         this.callTimeout = callTimeout;
         this.listener = listener;
-        this.startNanos = context.environment.getMonotonicNanos();
+        this.startNanos = environment.getMonotonicNanos();
         this.usedHedgeDelay = hedgeDelay.getDelay();
-        this.undecidedCount = tallies.size();
+        this.undecidedCount = requests.size();
     }
 
     void start() {
         MemberSet excluded = createRule().excluded();
         if (committee.size() - excluded.size() >= committee.threshold()) {
             int requiredVotes = context.options.askAllGuarantors() ? committee.size() : 0;
-            for (VoteTally<T> tally : tallies) {
+            for (VoteTally tally : table.getTallies()) {
                 requiredVotes = Math.max(requiredVotes, tally.requiredVotes);
             }
-            OperatorSelector.Selection selection =
-                    selector.selectMembers(requiredVotes, excluded, context.environment.getMonotonicMillis());
-            selection.quorum().stream().forEach(member -> askMember(member, allIndexes, true));
-            selection.probes().stream().forEach(member -> askMember(member, allIndexes, false));
-            hedgeTimer = context.environment.schedule(usedHedgeDelay, this::hedgeLateMembers);
+            OperatorSelector.Selection selection = selector.selectMembers(requiredVotes, excluded, startNanos);
+            BitSet abandoned = table.findAbandonedIndexes();
+            selection.quorum().stream().forEach(member -> askMember(member, batch.getAllIndexes(), abandoned, true));
+            selection.probes().stream().forEach(member -> askMember(member, batch.getAllIndexes(), abandoned, false));
+            // If too few members answer for a quorum, the others can still complete a refusal.
+            scheduleHedge(Duration.ofMillis(2L * context.options.maxHedgeDelayMillis()));
         }
-        advanceTallies(allIndexes);
-        finishStep();
+        advanceRound();
     }
 
-    private void hedgeLateMembers() {
-        MemberSet lateMembers = MemberSet.EMPTY;
-        for (VoteTally<T> tally : tallies) {
-            if (!tally.isDecided()) {
-                lateMembers = lateMembers.union(tally.getAwaited());
-                tally.request.onLateMembers(committee, tally.getAwaited());
-                tally.clearAwaited();
+    private void askMember(int member, BitSet candidateIndexes, BitSet abandonedIndexes, boolean isAwaited) {
+        table.updateTallies(candidateIndexes, tally -> tally.addRequest(member, isAwaited));
+        BitSet indexes = candidateIndexes;
+        if (selector.isSaturated(member) || candidateIndexes.intersects(abandonedIndexes)) {
+            BitSet skippedIndexes = (BitSet) candidateIndexes.clone();
+            if (!selector.isSaturated(member)) {
+                skippedIndexes.and(abandonedIndexes);
             }
+            table.updateTallies(skippedIndexes, tally -> tally.addRefusal(member, RefusalCode.OVERLOADED));
+            indexes = (BitSet) candidateIndexes.clone();
+            indexes.andNot(skippedIndexes);
         }
-        if (lateMembers.isEmpty()) {
+        if (indexes.isEmpty()) {
             return;
         }
-        // A silent operator gives no sample of its own until its call times out.
-        lateMembers.stream().forEach(member -> selector.recordLateness(member, 2.0 * usedHedgeDelay.toMillis()));
-        context.hedgedRounds.add(isHedged ? 0 : 1);
-        isHedged = true;
-        hedgeTimer = context.environment.schedule(usedHedgeDelay, this::hedgeLateMembers);
-        advanceTallies(allIndexes);
-        finishStep();
-    }
-
-    private void askMember(int member, int[] candidateIndexes, boolean isAwaited) {
-        boolean isSaturated = selector.isSaturated(member);
-        int[] indexes = new int[candidateIndexes.length];
-        int count = 0;
-        for (int index : candidateIndexes) {
-            VoteTally<T> tally = tallies.get(index);
-            tally.addRequest(member, isAwaited);
-            if (isSaturated || tally.request.isAbandoned()) {
-                tally.addRefusal(member, RefusalCode.OVERLOADED);
-            } else {
-                indexes[count++] = index;
-            }
-        }
-        if (count == 0) {
-            return;
-        }
-        MemberCall call = new MemberCall(member, count == indexes.length ? indexes : Arrays.copyOf(indexes, count));
+        MemberCall call = new MemberCall(member, indexes);
+        unsampledCalls.add(call);
         openCallCount++;
-        selector.addOutstandingPayments(member, count);
-        context.requestedVotes.add(count);
+        selector.addOutstandingPayments(member, call.unansweredCount);
+        context.requestedVotes.add(call.unansweredCount);
         context.guarantors.requestVotes(
-                committee.operators().get(member),
-                batch,
-                call.indexes,
-                callTimeout,
-                answer -> handleAnswer(call, answer));
+                committee.operators().get(member), batch, indexes, callTimeout, answer -> handleAnswer(call, answer));
     }
 
     private void handleAnswer(MemberCall call, VoteAnswer answer) {
-        selector.addOutstandingPayments(call.member, -answer.countPayments());
-        call.answeredCount += answer.countPayments();
-        if (call.answeredCount == call.indexes.length) {
+        int paymentCount = answer.countPayments();
+        selector.addOutstandingPayments(call.member, -paymentCount);
+        call.unansweredCount -= paymentCount;
+        if (call.unansweredCount == 0) {
             call.latencyMillis = getMillisSince(call.askedNanos);
             openCallCount--;
-            endedCalls.add(call);
         }
-        int[] answeredIndexes = Arrays.copyOf(answer.votedIndexes(), answer.countPayments());
-        int answeredCount = answer.votedIndexes().length;
-        if (answer.root() != null) {
-            addVotes(call, answer.root(), answer.votedIndexes());
+        VoteAnswer.Votes votes = answer.votes();
+        if (votes != null) {
+            table.updateTallies(votes.tree().getIndexes(), tally -> tally.addUnverifiedVote(call.member));
+            unverifiedVotes.add(new UnverifiedVotes(call, votes));
+            call.unverifiedRootCount++;
         }
-        for (VoteOutcome.Refused refused : answer.refusals()) {
-            addRefusal(call.member, refused);
-            answeredIndexes[answeredCount++] = refused.index();
+        for (VoteAnswer.Refusals refused : answer.refusals()) {
+            call.hasFailure = true;
+            table.updateTallies(refused.indexes(), tally -> addRefusal(tally, call.member, refused));
         }
-        boolean wasUndecided = undecidedCount > 0;
-        advanceTallies(answeredIndexes);
-        if (wasUndecided && undecidedCount == 0 && call.voteCount > 0) {
-            hedgeDelay.recordRound(usedHedgeDelay, getMillisSince(startNanos), isHedged && !call.isHedge);
-        }
-        finishStep();
+        advanceRound();
     }
 
-    private void addVotes(MemberCall call, SignedRoot root, int[] votedIndexes) {
-        if (root.verify()) {
-            call.voteCount += votedIndexes.length;
-            for (int leafIndex = 0; leafIndex < votedIndexes.length; leafIndex++) {
-                tallies.get(votedIndexes[leafIndex]).addVote(call.member, root.getVote(leafIndex));
-            }
-        } else {
-            context.invalidVotes.add(votedIndexes.length);
-            for (int index : votedIndexes) {
-                tallies.get(index).addRefusal(call.member, RefusalCode.UNAVAILABLE);
-            }
-        }
-    }
-
-    private void addRefusal(int member, VoteOutcome.Refused refused) {
-        VoteTally<T> tally = tallies.get(refused.index());
-        if (purpose instanceof CollectionPurpose.Completion && !refused.isMark()) {
+    private void addRefusal(VoteTally tally, int member, VoteAnswer.Refusals refused) {
+        if (purpose instanceof CollectionPurpose.Completion && !VoteOutcome.isMark(refused.code())) {
             // A completion must outlast an operator that lags, such as one that does not know the committee yet.
             tally.addRefusal(member, RefusalCode.UNAVAILABLE);
         } else if (!refused.code().isRetryable() && !STATE_REFUSALS.contains(refused.code())) {
@@ -243,75 +223,208 @@ final class VoteRound<T extends CertificateRequest> {
             }
             tally.hasNamedSpend |= namedId != null && !Statement.RELEASED.equals(namedId);
             tally.addRefusal(member, refused.code());
+            notifyIfQuorumAnswered(tally);
         }
     }
 
-    /** Decides the payments at {@code indexes} that can be decided, and asks further members for the others' shortfall. */
-    private void advanceTallies(int[] indexes) {
+    private void notifyIfQuorumAnswered(VoteTally tally) {
+        if (!tally.hasQuorumOfAnswers && tally.getFinalAnswerers().size() >= committee.threshold()) {
+            tally.hasQuorumOfAnswers = true;
+            table.forEachRequest(tally, CertificateRequest::onQuorumAnswered);
+        }
+    }
+
+    /** Decides what can be decided, and starts whatever the other payments need: a verification, further calls or the hedge delay. */
+    private void advanceRound() {
         TallyRule rule = createRule();
-        List<CollectionResult<T>> decided = new ArrayList<>();
-        boolean hasShortfall = false;
-        for (int index : indexes) {
-            VoteTally<T> tally = tallies.get(index);
+        List<CollectionResult<T>> results = new ArrayList<>();
+        Map<VoteTally, Integer> memberCountsToAsk = new LinkedHashMap<>();
+        boolean needsVerification = false;
+        boolean canHedge = false;
+        for (VoteTally tally : table.getTallies()) {
             if (tally.isDecided()) {
                 continue;
             }
             if (rule.tryDecide(tally)) {
-                decided.add(tally.getResult());
-            } else {
-                hasShortfall |= rule.countMembersToAsk(tally) > 0;
+                results.addAll(table.createResults(tally));
+                continue;
+            }
+            canHedge |= rule.canReplaceAwaited(tally);
+            needsVerification |= rule.needsVerification(tally);
+            int memberCount = rule.countMembersToAsk(tally);
+            if (memberCount > 0) {
+                memberCountsToAsk.put(tally, memberCount);
             }
         }
-        undecidedCount -= decided.size();
-        if (!decided.isEmpty()) {
-            listener.accept(decided);
+        if (canHedge && baseLatency == null) {
+            baseLatency = Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
+            scheduleHedge(usedHedgeDelay);
         }
-        if (hasShortfall) {
-            askForShortfall(rule, indexes);
+        if (!results.isEmpty()) {
+            deliverResults(results);
+        }
+        if (!memberCountsToAsk.isEmpty()) {
+            askForShortfall(rule, memberCountsToAsk);
             // A saturated member fails at once.
-            advanceTallies(indexes);
+            advanceRound();
+        } else if (!unverifiedVotes.isEmpty() && (needsVerification || undecidedCount == 0)) {
+            verifyVotes();
+        } else {
+            finishStep();
         }
     }
 
-    private void askForShortfall(TallyRule rule, int[] indexes) {
-        int[] remainingCounts = new int[indexes.length];
-        Arrays.setAll(remainingCounts, position -> rule.countMembersToAsk(tallies.get(indexes[position])));
-        int[] memberIndexes = new int[indexes.length];
-        for (int member : selector.rankMembers()) {
-            int count = 0;
-            for (int position = 0; position < indexes.length; position++) {
-                if (remainingCounts[position] > 0
-                        && rule.getUnasked(tallies.get(indexes[position])).contains(member)) {
-                    remainingCounts[position]--;
-                    memberIndexes[count++] = indexes[position];
+    private void deliverResults(List<CollectionResult<T>> results) {
+        undecidedCount -= results.size();
+        if (undecidedCount == 0) {
+            if (baseLatency != null && results.getLast().getCertificate() != null) {
+                hedgeDelay.recordRound(
+                        usedHedgeDelay,
+                        getMillisSince(startNanos + baseLatency.toNanos()),
+                        isHedged && !isLastVoteFromHedge);
+            }
+            hedgeTimer.cancel();
+            if (openCallCount > 0) {
+                // Otherwise a silent surplus member or probe would keep its rank until its call times out.
+                hedgeTimer = environment.schedule(usedHedgeDelay, () -> markCallsAsLate(committee.getMembers()));
+            }
+        }
+        listener.accept(results);
+    }
+
+    private void verifyVotes() {
+        List<UnverifiedVotes> verified = unverifiedVotes;
+        unverifiedVotes = new ArrayList<>();
+        if (verified.size() < MIN_OFFLOADED_ROOTS) {
+            addVerifiedVotes(verified);
+            return;
+        }
+        runningVerificationCount++;
+        environment.offload(
+                () -> {
+                    // Each root remembers its result.
+                    verified.forEach(answer -> answer.votes.root().verify());
+                    return verified;
+                },
+                _ -> {
+                    runningVerificationCount--;
+                    addVerifiedVotes(verified);
+                });
+    }
+
+    private void addVerifiedVotes(List<UnverifiedVotes> verified) {
+        for (UnverifiedVotes answer : verified) {
+            MemberCall call = answer.call;
+            BitSet indexes = answer.votes.tree().getIndexes();
+            call.unverifiedRootCount--;
+            if (answer.votes.root().verify()) {
+                isLastVoteFromHedge = call.isHedge;
+                table.updateTallies(indexes, tally -> {
+                    tally.addVote(call.member, answer.votes);
+                    notifyIfQuorumAnswered(tally);
+                });
+            } else {
+                call.hasFailure = true;
+                context.invalidVotes.add(indexes.cardinality());
+                table.updateTallies(indexes, tally -> tally.addRefusal(call.member, RefusalCode.UNAVAILABLE));
+            }
+        }
+        advanceRound();
+    }
+
+    private void askForShortfall(TallyRule rule, Map<VoteTally, Integer> memberCountsToAsk) {
+        int[] ranking = selector.rankMembers(environment.getMonotonicNanos());
+        Map<Integer, BitSet> indexesByMember = new LinkedHashMap<>();
+        memberCountsToAsk.forEach((tally, memberCount) -> {
+            MemberSet unasked = rule.getUnasked(tally);
+            for (int rank = 0, chosenCount = 0; chosenCount < memberCount; rank++) {
+                if (unasked.contains(ranking[rank])) {
+                    indexesByMember
+                            .computeIfAbsent(ranking[rank], _ -> new BitSet())
+                            .or(tally.indexes);
+                    chosenCount++;
                 }
             }
-            askMember(member, Arrays.copyOf(memberIndexes, count), true);
+        });
+        BitSet abandoned = table.findAbandonedIndexes();
+        indexesByMember.forEach((member, indexes) -> askMember(member, indexes, abandoned, true));
+    }
+
+    private void scheduleHedge(Duration delay) {
+        hedgeTimer.cancel();
+        hedgeTimer = environment.schedule(delay, this::hedgeLateMembers);
+    }
+
+    private void hedgeLateMembers() {
+        MemberSet lateMembers = MemberSet.EMPTY;
+        for (VoteTally tally : table.getTallies()) {
+            MemberSet awaited = tally.getAwaited();
+            if (!tally.isDecided() && !awaited.isEmpty()) {
+                lateMembers = lateMembers.union(awaited);
+                table.forEachRequest(tally, request -> request.onLateMembers(committee, awaited));
+                tally.clearAwaited();
+            }
+        }
+        if (baseLatency == null) {
+            baseLatency = Duration.ZERO;
+        }
+        if (!lateMembers.isEmpty()) {
+            markCallsAsLate(lateMembers);
+            lateMembers.stream().mapToObj(committee.operators()::get).forEach(context.guarantors::countLateRound);
+            context.hedgedRounds.add(isHedged ? 0 : 1);
+            isHedged = true;
+        }
+        // A running verification can still cause further calls.
+        if (!lateMembers.isEmpty() || runningVerificationCount > 0) {
+            scheduleHedge(baseLatency.plus(usedHedgeDelay));
+            advanceRound();
+        }
+    }
+
+    private void markCallsAsLate(MemberSet members) {
+        for (MemberCall call : unsampledCalls) {
+            if (call.unansweredCount > 0 && members.contains(call.member)) {
+                call.isLate = true;
+                selector.recordLateness(call.member, call.askedNanos);
+            }
         }
     }
 
     /** Records latency samples and reports votes when they are due. */
     private void finishStep() {
         if (undecidedCount == 0) {
-            hedgeTimer.cancel();
-            endedCalls.forEach(this::recordSample);
-            endedCalls.clear();
+            unsampledCalls.removeIf(this::tryRecordSample);
         }
-        if (openCallCount == 0) {
+        if (openCallCount == 0 && runningVerificationCount == 0) {
+            hedgeTimer.cancel();
             reportVotes();
         } else if (reportTimer == null) {
-            reportTimer = context.environment.schedule(REPORT_DELAY, this::reportVotes);
+            reportTimer = environment.schedule(REPORT_DELAY, () -> {
+                if (!unverifiedVotes.isEmpty()) {
+                    verifyVotes();
+                }
+                reportVotes();
+            });
         }
     }
 
-    private void recordSample(MemberCall call) {
+    private boolean tryRecordSample(MemberCall call) {
+        if (call.unansweredCount > 0 || call.unverifiedRootCount > 0) {
+            return false;
+        }
         int failedCount = 0;
-        if (call.voteCount < call.indexes.length) {
-            for (int index : call.indexes) {
-                failedCount += tallies.get(index).getFaulty().contains(call.member) ? 1 : 0;
+        if (call.hasFailure) {
+            for (VoteTally tally : table.getTallies()) {
+                boolean isFailed = tally.getFaulty().contains(call.member) && tally.indexes.intersects(call.indexes);
+                failedCount += isFailed ? tally.indexes.cardinality() : 0;
             }
         }
-        selector.recordSample(call.member, call.latencyMillis, (double) failedCount / tallies.size());
+        selector.recordSample(
+                call.member,
+                new OperatorSelector.Sample(
+                        call.latencyMillis, (double) failedCount / table.countRequests(), call.isLate),
+                environment.getMonotonicNanos());
+        return true;
     }
 
     private void reportVotes() {
@@ -319,7 +432,7 @@ final class VoteRound<T extends CertificateRequest> {
             reportTimer.cancel();
             reportTimer = null;
         }
-        context.reporter.reportVotes(tallies);
+        context.reporter.reportVotes(table);
     }
 
     private TallyRule createRule() {
@@ -331,6 +444,6 @@ final class VoteRound<T extends CertificateRequest> {
     }
 
     private double getMillisSince(long nanos) {
-        return (context.environment.getMonotonicNanos() - nanos) / 1e6;
+        return (environment.getMonotonicNanos() - nanos) / 1e6;
     }
 }

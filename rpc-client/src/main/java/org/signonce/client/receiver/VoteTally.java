@@ -1,144 +1,176 @@
 package org.signonce.client.receiver;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.signonce.protocol.Certificate;
+import org.signonce.client.guarantor.VoteAnswer;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
-import org.signonce.protocol.Vote;
 
-/** The operators' answers for one request of a {@link VoteRound}. */
-final class VoteTally<T extends CertificateRequest> {
-    final T request;
+/**
+ * The operators' answers for payments of a {@link VoteRound} that have all had the same answers. A round normally has one
+ * tally for each shard, so its cost does not grow with the product of payments and operators.
+ */
+final class VoteTally {
+    /** The payments' indexes in their batch. Only {@link #splitOff} changes them. */
+    final BitSet indexes;
+
     final int requiredVotes;
-    final List<Vote> votes;
+
+    /** The verified votes, in order of arrival. */
+    final List<VoteAnswer.Votes> votes;
 
     /** The codes that are not retryable, in order of arrival. */
-    final List<RefusalCode> finalRefusals = new ArrayList<>(0);
+    final List<RefusalCode> finalRefusals;
 
     boolean hasConflict;
     boolean hasNamedSpend;
+    boolean hasQuorumOfAnswers;
     int reportedVoteCount;
     boolean isConflictReported;
 
-    // The bits of member sets. Fields of type MemberSet would allocate for every vote.
-    private long askedBits;
-    private long awaitedBits;
-    private long votedBits;
-    private long failedBits;
-    private long finalRefusalBits;
-    private long contradictorBits;
+    private MemberSet asked = MemberSet.EMPTY;
+    private MemberSet awaited = MemberSet.EMPTY;
+    private MemberSet unverifiedVoters = MemberSet.EMPTY;
+    private MemberSet voters = MemberSet.EMPTY;
+    private MemberSet failed = MemberSet.EMPTY;
+    private MemberSet finalRefusers = MemberSet.EMPTY;
+    private MemberSet contradictors = MemberSet.EMPTY;
+    private boolean isCertified;
+    private @Nullable Refusal refusal;
 
-    private final int threshold;
-    private @Nullable CollectionResult<T> result;
+    /** See {@link CollectionResult.Refused}. */
+    record Refusal(RefusalCode code, boolean isProven) {}
 
-    VoteTally(T request, int threshold) {
-        this.request = request;
-        this.threshold = threshold;
-        this.requiredVotes = threshold + request.getExtraVotes();
-        this.votes = new ArrayList<>(OperatorSelector.computeQuorumSize(requiredVotes));
+    VoteTally(BitSet indexes, int requiredVotes) {
+        this.indexes = indexes;
+        this.requiredVotes = requiredVotes;
+        this.votes = new ArrayList<>();
+        this.finalRefusals = new ArrayList<>();
+    }
+
+    /** Moves the payments at {@code movedIndexes}, a proper subset of this tally's, to a new tally with the same state. */
+    VoteTally splitOff(BitSet movedIndexes) {
+        indexes.andNot(movedIndexes);
+        VoteTally copy = new VoteTally(movedIndexes, requiredVotes);
+        copy.votes.addAll(votes);
+        copy.finalRefusals.addAll(finalRefusals);
+        copy.hasConflict = hasConflict;
+        copy.hasNamedSpend = hasNamedSpend;
+        copy.hasQuorumOfAnswers = hasQuorumOfAnswers;
+        copy.reportedVoteCount = reportedVoteCount;
+        copy.isConflictReported = isConflictReported;
+        copy.asked = asked;
+        copy.awaited = awaited;
+        copy.unverifiedVoters = unverifiedVoters;
+        copy.voters = voters;
+        copy.failed = failed;
+        copy.finalRefusers = finalRefusers;
+        copy.contradictors = contradictors;
+        copy.isCertified = isCertified;
+        copy.refusal = refusal;
+        return copy;
     }
 
     MemberSet getAsked() {
-        return new MemberSet(askedBits);
+        return asked;
     }
 
     /** Returns the members on whose answer the round still relies: asked, unanswered, not late, and not a probe. */
     MemberSet getAwaited() {
-        return new MemberSet(awaitedBits & ~(votedBits | failedBits));
+        return awaited;
     }
 
+    /** Returns the members whose votes have arrived and await verification. */
+    MemberSet getUnverifiedVoters() {
+        return unverifiedVoters;
+    }
+
+    /** Returns the members with a valid vote. */
     MemberSet getVoters() {
-        return new MemberSet(votedBits);
+        return voters;
     }
 
     MemberSet getFailed() {
-        return new MemberSet(failedBits);
+        return failed;
     }
 
     /** Returns the members of {@link #getFailed} whose refusal is not retryable. */
     MemberSet getFinalRefusers() {
-        return new MemberSet(finalRefusalBits);
+        return finalRefusers;
     }
 
     /** Returns the members that have named another spend of these coins, or a reversal mark. */
     MemberSet getContradictors() {
-        return new MemberSet(contradictorBits);
+        return contradictors;
     }
 
-    void addContradictor(int member) {
-        contradictorBits |= MemberSet.of(member).bits();
+    /** Returns the members that have voted or refused for good. */
+    MemberSet getFinalAnswerers() {
+        return voters.union(finalRefusers);
     }
 
     /** Returns the members that failed by their own fault. A final refusal is one only if the others certified the spend. */
     MemberSet getFaulty() {
-        return getCertificate() == null ? getFailed().subtract(getFinalRefusers()) : getFailed();
-    }
-
-    void addRequest(int member, boolean isAwaited) {
-        askedBits = getAsked().with(member).bits();
-        awaitedBits |= isAwaited ? MemberSet.of(member).bits() : 0;
-    }
-
-    void clearAwaited() {
-        awaitedBits = 0;
+        return isCertified ? failed : failed.subtract(finalRefusers);
     }
 
     boolean isDecided() {
-        return result != null;
+        return isCertified || refusal != null;
     }
 
-    CollectionResult<T> getResult() {
-        return Objects.requireNonNull(result, "the request is undecided");
+    boolean isCertified() {
+        return isCertified;
     }
 
-    /** Returns the certificate, or null unless the request is certified. */
     @Nullable
-    Certificate getCertificate() {
-        return result instanceof CollectionResult.Certified<T> certified ? certified.certificate() : null;
-    }
-
-    /** Returns how many members have voted or refused for good. */
-    int countFinalAnswers() {
-        return getVoters().union(getFinalRefusers()).size();
+    Refusal getRefusal() {
+        return refusal;
     }
 
     void certify() {
-        result = new CollectionResult.Certified<>(
-                request, new Certificate(request.getPayment().signedSpend(), votes));
+        isCertified = true;
     }
 
     void refuse(RefusalCode code, boolean isProven) {
-        result = new CollectionResult.Refused<>(
-                request,
-                code,
-                getFinalRefusers().size(),
-                isProven,
-                hasNamedSpend,
-                getVoters().union(getFinalRefusers()));
+        refusal = new Refusal(code, isProven);
     }
 
-    void addVote(int member, Vote vote) {
-        votedBits |= MemberSet.of(member).bits();
-        votes.add(vote);
-        notifyIfQuorumAnswered();
+    void addRequest(int member, boolean isAwaited) {
+        asked = asked.with(member);
+        awaited = isAwaited ? awaited.with(member) : awaited;
     }
 
+    void clearAwaited() {
+        awaited = MemberSet.EMPTY;
+    }
+
+    void addUnverifiedVote(int member) {
+        awaited = awaited.subtract(MemberSet.of(member));
+        unverifiedVoters = unverifiedVoters.with(member);
+    }
+
+    /** Counts the unverified vote of {@code member}, which has proved valid. */
+    void addVote(int member, VoteAnswer.Votes validVotes) {
+        unverifiedVoters = unverifiedVoters.subtract(MemberSet.of(member));
+        voters = voters.with(member);
+        votes.add(validVotes);
+    }
+
+    void addContradictor(int member) {
+        contradictors = contradictors.with(member);
+    }
+
+    /** Also replaces an unverified vote of {@code member} that has proved invalid. */
     void addRefusal(int member, RefusalCode code) {
-        failedBits |= MemberSet.of(member).bits();
+        awaited = awaited.subtract(MemberSet.of(member));
+        unverifiedVoters = unverifiedVoters.subtract(MemberSet.of(member));
+        failed = failed.with(member);
         hasConflict |= code == RefusalCode.CONFLICT;
         if (!code.isRetryable()) {
-            finalRefusalBits |= MemberSet.of(member).bits();
+            finalRefusers = finalRefusers.with(member);
             finalRefusals.add(code);
-            notifyIfQuorumAnswered();
-        }
-    }
-
-    private void notifyIfQuorumAnswered() {
-        if (countFinalAnswers() == threshold) {
-            request.onQuorumAnswered();
         }
     }
 }

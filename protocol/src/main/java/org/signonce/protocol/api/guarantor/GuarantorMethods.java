@@ -10,6 +10,12 @@ import org.signonce.protocol.rpc.Method;
 
 /** The external methods of a guarantor node. */
 public final class GuarantorMethods {
+    /** The feature level from which a node reads the compact entries of {@link VoteRequestEncoder}. */
+    public static final long COMPACT_ENTRY_LEVEL = 1;
+
+    /** The feature level of this release. */
+    public static final long FEATURE_LEVEL = COMPACT_ENTRY_LEVEL;
+
     /** Asks the primary of a shard to vote. Idempotent: the same spend gets a vote again while its record is exact. */
     public static final Method<VoteRequest, VoteResponse> VOTE = new Method<>(
                     100,
@@ -61,6 +67,14 @@ public final class GuarantorMethods {
             Access.PUBLIC,
             ReleaseRequest.LIST_CODEC,
             Codec.of(StatementAnswer::readFrom).toListCodec("answer count", ReleaseRequest.MAX_LIST_SIZE));
+
+    /** Returns the called node's {@link #FEATURE_LEVEL}. A node of 0.4.0 lacks this method, and has level 0. */
+    public static final Method<Empty, Long> GET_FEATURE_LEVEL = new Method<>(
+            121,
+            "guarantor.get_feature_level",
+            Access.PUBLIC,
+            Empty.CODEC,
+            new Codec<>(ByteWriter::writeVarint, ByteReader::readVarint));
 
     private GuarantorMethods() {}
 }

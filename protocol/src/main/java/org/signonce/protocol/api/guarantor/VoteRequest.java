@@ -23,13 +23,15 @@ import org.signonce.protocol.crypto.SignatureHint;
  * A batch of payments of one shard. A payment may travel {@link #withoutProofs}: a primary that has verified the proof
  * of each of its locks votes for it, and any other answers {@code PROOF_REQUIRED}.
  *
+ * <p>{@link #writeTo} writes the entries that every release reads. {@link VoteRequestEncoder} writes compact ones.
+ *
  * @param routingVersion the version of the caller's routing table, or 0 if it has none
  */
 public record VoteRequest(long routingVersion, List<Payment> payments) implements Encodable {
     public static final int MAX_PAYMENTS = 512;
 
     /** Stands for a proof that is not sent. Its header is not confirmed, so it never passes verification. */
-    private static final LockProof OMITTED_PROOF = new LockProof.BatchInclusion(
+    static final LockProof OMITTED_PROOF = new LockProof.BatchInclusion(
             MerkleTree.buildAbove(new NetworkId(Hash.ZERO), List.of(Hash.ZERO)).getPath(0),
             new SignedHeader(
                     new BatchHeader(0, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO),
@@ -63,28 +65,11 @@ public record VoteRequest(long routingVersion, List<Payment> payments) implement
         writer.writeVarint(routingVersion).writeList(payments, VoteRequest::writePayment);
     }
 
-    /** Encodes {@code payment} as an element of a request, for {@link #joinEncodings}. */
-    public static byte[] encodePayment(Payment payment) {
-        Encodable element = writer -> writePayment(writer, payment);
-        return element.encode();
-    }
-
-    /** Returns the encoding of the request whose payments have {@code paymentEncodings}. */
-    public static byte[] joinEncodings(long routingVersion, byte[][] paymentEncodings) {
-        ByteWriter header =
-                new ByteWriter(2 * Long.BYTES).writeVarint(routingVersion).writeVarint(paymentEncodings.length);
-        int byteCount = header.size();
-        for (byte[] encoding : paymentEncodings) {
-            byteCount += encoding.length;
-        }
-        ByteWriter writer = new ByteWriter(byteCount).writeRaw(header.getBuffer(), 0, header.size());
-        for (byte[] encoding : paymentEncodings) {
-            writer.writeRaw(encoding);
-        }
-        return writer.getBuffer();
-    }
-
     private static Payment readPayment(ByteReader reader) {
+        int tag = reader.peekByte();
+        if (tag == CompactVoteEntry.TAG_WITH_PROOFS || tag == CompactVoteEntry.TAG_WITHOUT_PROOFS) {
+            return CompactVoteEntry.readPayment(reader);
+        }
         Payment payment = reader.readBoolean() ? Payment.readFrom(reader) : readWithoutProofs(reader);
         payment.signedSpend().setHint(reader.readOptional(SignatureHint::readFrom));
         return payment;
@@ -97,7 +82,7 @@ public record VoteRequest(long routingVersion, List<Payment> payments) implement
         return new Payment(signedSpend, List.of(locks));
     }
 
-    private static void writePayment(ByteWriter writer, Payment payment) {
+    static void writePayment(ByteWriter writer, Payment payment) {
         if (hasProofs(payment)) {
             writer.writeBoolean(true).write(payment);
         } else {
