@@ -12,11 +12,8 @@ import org.signonce.protocol.crypto.Hash;
 /**
  * Certificates encoded together, so that they share signatures and trees. Decoding keeps the order of the certificates, but
  * not of their votes.
- *
- * @param isCompact whether the encoding holds a tree once for all operators that signed it. Programs before 0.5.0 cannot
- *     decode that; the other encoding repeats the tree, at about 4 bytes for each vote
  */
-public record CertificateBundle(List<Certificate> certificates, boolean isCompact) implements Encodable {
+public record CertificateBundle(List<Certificate> certificates) implements Encodable {
     public static final int MAX_CERTIFICATES = 1024;
     public static final Codec<CertificateBundle> CODEC = Codec.of(CertificateBundle::readFrom);
 
@@ -26,11 +23,6 @@ public record CertificateBundle(List<Certificate> certificates, boolean isCompac
     public CertificateBundle {
         certificates = List.copyOf(certificates);
         Arguments.requireInRange("certificate count", certificates.size(), 0, MAX_CERTIFICATES);
-    }
-
-    /** Creates a bundle that every release can decode. */
-    public CertificateBundle(List<Certificate> certificates) {
-        this(certificates, /* isCompact= */ false);
     }
 
     public static CertificateBundle readFrom(ByteReader reader) {
@@ -43,7 +35,7 @@ public record CertificateBundle(List<Certificate> certificates, boolean isCompac
         for (int index = 0; index < spends.size(); index++) {
             certificates.add(new Certificate(spends.get(index), votes.get(index)));
         }
-        return new CertificateBundle(certificates, isCompact);
+        return new CertificateBundle(certificates);
     }
 
     public static boolean isCompact(byte[] encodedBundle) {
@@ -59,8 +51,22 @@ public record CertificateBundle(List<Certificate> certificates, boolean isCompac
         return reader.readList("certificate count", MAX_CERTIFICATES, SignedSpend::readFrom);
     }
 
+    /**
+     * @param isCompact whether to store a tree once for all operators that signed it, which programs before 0.5.0 cannot decode. The
+     *     other encoding repeats the tree, at about 4 bytes for each vote
+     */
+    public byte[] encode(boolean isCompact) {
+        Encodable bundle = writer -> writeTo(writer, isCompact);
+        return bundle.encode();
+    }
+
+    /** Writes the encoding that every release decodes. */
     @Override
     public void writeTo(ByteWriter writer) {
+        writeTo(writer, /* isCompact= */ false);
+    }
+
+    private void writeTo(ByteWriter writer, boolean isCompact) {
         writer.writeByte(isCompact ? COMPACT_VERSION : VERSION).writeVarint(certificates.size());
         for (Certificate certificate : certificates) {
             certificate.signedSpend().writeTo(writer);

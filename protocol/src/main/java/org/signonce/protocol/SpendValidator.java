@@ -142,7 +142,7 @@ public final class SpendValidator {
         for (Certificate certificate : certificates) {
             addOwnerSignature(batch, certificate.signedSpend());
         }
-        Map<SignedTree, Committee> lastCommitteeByTree = new IdentityHashMap<>();
+        IdentityHashMap<SignedTree, Committee> lastCommitteeByTree = new IdentityHashMap<>();
         for (Certificate certificate : certificates) {
             Committee committee = committees.apply(certificate.spend().committeeId());
             if (committee == null) {

@@ -46,7 +46,7 @@ final class VoteSection {
     private static final class EntryCollector {
         final List<Entry> entries = new ArrayList<>();
         /** The key is a {@link SignedTree} or a {@link SignedRoot}. */
-        final Map<Object, Entry> latestBySigners = new IdentityHashMap<>();
+        final IdentityHashMap<Object, Entry> latestBySigners = new IdentityHashMap<>();
 
         void addVotes(List<Vote> votes, int spendIndex) {
             if (votes instanceof VoteList shared) {

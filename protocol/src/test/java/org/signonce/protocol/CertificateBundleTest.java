@@ -48,7 +48,7 @@ class CertificateBundleTest {
 
     private List<Certificate> encodeAndDecode(List<Certificate> certificates) {
         return CertificateBundle.CODEC
-                .decode(network.networkId, new CertificateBundle(certificates, network.random.nextBoolean()).encode())
+                .decode(network.networkId, new CertificateBundle(certificates).encode(network.random.nextBoolean()))
                 .certificates();
     }
 
@@ -106,7 +106,7 @@ class CertificateBundleTest {
         int spendBytes = certificates.stream()
                 .mapToInt(certificate -> certificate.signedSpend().encode().length)
                 .sum();
-        assertThat(new CertificateBundle(certificates, true).encode().length - spendBytes)
+        assertThat(new CertificateBundle(certificates).encode(/* isCompact= */ true).length - spendBytes)
                 .isLessThan(3 * (PublicKey.BYTES + Signature.BYTES) + 16);
     }
 
@@ -139,7 +139,7 @@ class CertificateBundleTest {
                     .toList();
             for (int hop = 0; hop < 3; hop++) {
                 boolean isCompact = network.random.nextBoolean();
-                byte[] encoded = new CertificateBundle(selectSome(certificates), isCompact).encode();
+                byte[] encoded = new CertificateBundle(selectSome(certificates)).encode(isCompact);
                 certificates = CertificateBundle.CODEC
                         .decode(network.networkId, encoded)
                         .certificates();
@@ -176,7 +176,7 @@ class CertificateBundleTest {
     @Test
     void neverAcceptsAllCertificatesOfACompactBundleWithAFlippedBit() {
         SpendValidator validator = new SpendValidator(network.parameters);
-        byte[] encoded = new CertificateBundle(certifyTogether(7).subList(0, 5), true).encode();
+        byte[] encoded = new CertificateBundle(certifyTogether(7).subList(0, 5)).encode(/* isCompact= */ true);
         for (int index = 0; index < encoded.length; index++) {
             byte[] corrupted = encoded.clone();
             corrupted[index] ^= (byte) (1 << network.random.nextInt(8));
@@ -196,7 +196,7 @@ class CertificateBundleTest {
 
     private List<Certificate> decodeCompact(List<Certificate> certificates) {
         return CertificateBundle.CODEC
-                .decode(network.networkId, new CertificateBundle(certificates, true).encode())
+                .decode(network.networkId, new CertificateBundle(certificates).encode(/* isCompact= */ true))
                 .certificates();
     }
 
