@@ -53,6 +53,9 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
     private static final int GATEWAY_IO_THREADS =
             Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3);
 
+    /** Keeps each peer thread less busy than the event loop, and the last vote request of a batch close behind the first. */
+    private static final int OPERATORS_PER_PEER_THREAD = 20;
+
     public static NodeContext load(Path configFile) {
         return load(configFile, Map.of());
     }
@@ -82,10 +85,17 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
 
     /** Returns a builder of this node's environment; {@code name} labels its threads. */
     public EnvironmentBuilder createEnvironmentBuilder(String name) {
-        return ProductionEnvironment.builder(name, directory)
+        EnvironmentBuilder builder = ProductionEnvironment.builder(name, directory)
                 .setIdentity(identity)
-                .openDataDirectory(getDataDirectory())
-                .setIoThreadCount(config.role() == Role.GATEWAY ? GATEWAY_IO_THREADS : 0);
+                .openDataDirectory(getDataDirectory());
+        return config.role() == Role.GATEWAY
+                ? builder.setIoThreadCount(GATEWAY_IO_THREADS).setPeerThreadCount(computePeerThreadCount())
+                : builder;
+    }
+
+    private int computePeerThreadCount() {
+        int threadCount = Math.ceilDiv(directory.operators().size(), OPERATORS_PER_PEER_THREAD);
+        return Math.max(1, Math.min(threadCount, Runtime.getRuntime().availableProcessors() / 2));
     }
 
     /** Creates the node on the event loop, recovers its state and listens. Blocks. */

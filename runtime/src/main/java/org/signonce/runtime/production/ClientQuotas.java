@@ -35,13 +35,8 @@ final class ClientQuotas {
         RequestBudget.Account account = caller.isAnonymous()
                 ? anonymousBudget.openAccount(false, onEvicted)
                 : authenticatedBudget.openAccount(Objects.equals(ownOrganization, caller.organization()), onEvicted);
-        accounts.addConnection(account, caller.addressPrefix());
+        accounts.addConnection(account, caller.addressPrefix(), account::getLastInputNanos);
         return account;
-    }
-
-    /** Makes the connection of {@code account} the last one of its address to be evicted. */
-    synchronized void recordInput(Caller caller, RequestBudget.Account account) {
-        getAccounts(caller).recordInput(account);
     }
 
     synchronized void closeAccount(Caller caller, RequestBudget.Account account) {

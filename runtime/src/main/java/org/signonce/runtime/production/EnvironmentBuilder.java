@@ -26,6 +26,7 @@ public final class EnvironmentBuilder {
 
     int workerCount = Runtime.getRuntime().availableProcessors();
     int ioThreadCount;
+    int peerThreadCount;
     boolean pacesEventLoop;
     int maxInboundConnections = InboundConnections.computeMaxCount();
     boolean exitsOnHalt;
@@ -73,8 +74,8 @@ public final class EnvironmentBuilder {
     }
 
     /**
-     * Moves the sockets, TLS and decoding of incoming connections from the event loop to {@code ioThreadCount} threads. That
-     * pays for many small requests, and costs two thread switches for each large one. It implies {@link #paceEventLoop}.
+     * Moves the sockets, TLS and decoding of incoming connections from the event loop to {@code ioThreadCount} threads, which
+     * poll them every 2 ms. That pays for many small requests, and costs two thread switches for each large one.
      */
     public EnvironmentBuilder setIoThreadCount(int ioThreadCount) {
         Arguments.requireNonNegative("ioThreadCount", ioThreadCount);
@@ -82,7 +83,17 @@ public final class EnvironmentBuilder {
         return this;
     }
 
-    /** Lets events wait up to 2 ms so that they share a wake-up, for a thread that acts as thousands of clients. */
+    /**
+     * Moves outgoing connections, and incoming ones that present a valid certificate, to {@code peerThreadCount} threads that
+     * read input at once. Response codecs then run on those threads.
+     */
+    public EnvironmentBuilder setPeerThreadCount(int peerThreadCount) {
+        Arguments.requireNonNegative("peerThreadCount", peerThreadCount);
+        this.peerThreadCount = peerThreadCount;
+        return this;
+    }
+
+    /** Lets input and timers wait up to 2 ms so that they share a wake-up, for a thread that acts as thousands of clients. */
     public EnvironmentBuilder paceEventLoop() {
         this.pacesEventLoop = true;
         return this;

@@ -13,10 +13,11 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.Cancellable;
 
 /**
- * The one thread that runs a state machine and its sockets.
+ * One thread with its tasks, timers and sockets. A state machine runs on one.
  *
  * <p>Netty runs queued tasks for up to a second before it polls sockets again. Tasks therefore go through a separate
  * queue that yields after a short time slice, so incremental work that requeues itself does not delay requests.
@@ -30,10 +31,17 @@ final class EventLoop {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> newRequests = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isDrainQueued = new AtomicBoolean();
+    private final long originNanos = System.nanoTime();
+    private final TimerQueue timers = new TimerQueue(this::updateAlarm);
+
+    /** The only timer that Netty knows of, which is set to the earliest deadline. */
+    private @Nullable Future<?> alarm;
+
+    private boolean isRunningTimers;
     private volatile boolean isStopped;
 
-    EventLoop(String name, IoHandlerFactory ioHandlers, Consumer<Throwable> onUncaughtException) {
-        this.group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name + "-loop", true), ioHandlers);
+    EventLoop(String threadName, IoHandlerFactory ioHandlers, Consumer<Throwable> onUncaughtException) {
+        this.group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), ioHandlers);
         this.executor = group.next();
         this.onUncaughtException = onUncaughtException;
     }
@@ -52,23 +60,52 @@ final class EventLoop {
             return;
         }
         queue.add(task);
-        if (!isDrainQueued.get() && isDrainQueued.compareAndSet(false, true)) {
+        if (!isDrainQueued.get() && !PacedIoHandler.tryDeferWakeUp(this)) {
+            wakeUp();
+        }
+    }
+
+    /** Makes the loop run its queued tasks. Thread-safe. */
+    void wakeUp() {
+        if (hasTasks() && isDrainQueued.compareAndSet(false, true)) {
             try {
                 executor.execute(this::drainTasks);
             } catch (RejectedExecutionException _) {
-                // The loop stopped after the check above.
-                queue.clear();
+                // The loop has stopped.
+                tasks.clear();
+                newRequests.clear();
             }
         }
     }
 
     Cancellable schedule(Duration delay, Runnable task) {
         requireCurrentThread();
-        if (isStopped) {
-            return Cancellable.NONE;
+        return isStopped ? Cancellable.NONE : timers.addTimer(getElapsedNanos(), delay.toNanos(), task);
+    }
+
+    private void updateAlarm() {
+        if (isRunningTimers || isStopped) {
+            return;
         }
-        Future<?> timer = executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
-        return () -> timer.cancel(false);
+        if (alarm != null) {
+            alarm.cancel(false);
+        }
+        long deadlineNanos = timers.getNextDeadlineNanos();
+        alarm = deadlineNanos == TimerQueue.NO_DEADLINE
+                ? null
+                : executor.schedule(this::runTimers, deadlineNanos - getElapsedNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void runTimers() {
+        alarm = null;
+        isRunningTimers = true;
+        timers.runDueTimers(getElapsedNanos(), this::runTask);
+        isRunningTimers = false;
+        updateAlarm();
+    }
+
+    private long getElapsedNanos() {
+        return System.nanoTime() - originNanos;
     }
 
     /** Runs {@code task} on the current thread unless the loop is stopped, and reports an exception that escapes it. */
@@ -90,14 +127,20 @@ final class EventLoop {
             runNextTask(tasks);
             runNextTask(newRequests);
             if (System.nanoTime() - startNanos > TIME_SLICE_NANOS && hasTasks()) {
-                // Netty runs a scheduled task only after its next poll of the sockets.
-                schedule(Duration.ZERO, this::drainTasks);
+                drainAfterNextPoll();
                 return;
             }
         }
         isDrainQueued.set(false);
         if (hasTasks() && !isStopped && isDrainQueued.compareAndSet(false, true)) {
-            schedule(Duration.ZERO, this::drainTasks);
+            drainAfterNextPoll();
+        }
+    }
+
+    /** Netty runs a scheduled task only after its next poll of the sockets. */
+    private void drainAfterNextPoll() {
+        if (!isStopped) {
+            var _ = executor.schedule(this::drainTasks, 0, TimeUnit.NANOSECONDS);
         }
     }
 

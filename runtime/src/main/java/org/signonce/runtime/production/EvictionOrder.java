@@ -1,75 +1,101 @@
 package org.signonce.runtime.production;
 
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.SequencedSet;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
 
 /**
- * Chooses the connection to close at a limit: the one whose last input is oldest, of the address that has the most. So a
- * client that opens many connections displaces only its own.
+ * Chooses the connection to close at a limit: the one whose last input is oldest, of the addresses that have the most. So a
+ * client that opens many connections displaces only its own. The order is brought up to date only for an eviction, so input
+ * takes neither a lock nor a lookup.
  */
 final class EvictionOrder<T> {
+    private final class Entry {
+        final long id = nextEntryId++;
+        final T connection;
+        final Address address;
+        final LongSupplier lastInputClock;
+
+        /** The sort key, which may be older than {@link #lastInputClock}. */
+        long inputNanos = System.nanoTime();
+
+        Entry(T connection, Address address, LongSupplier lastInputClock) {
+            this.connection = connection;
+            this.address = address;
+            this.lastInputClock = lastInputClock;
+        }
+    }
+
     private final class Address {
         final long prefix;
-        final SequencedSet<T> connections = new LinkedHashSet<>();
+        final NavigableSet<Entry> entries = new TreeSet<>(entryOrder);
 
         Address(long prefix) {
             this.prefix = prefix;
         }
     }
 
+    private final long originNanos = System.nanoTime();
+    private final Comparator<Entry> entryOrder = Comparator.<Entry>comparingLong(
+                    entry -> entry.inputNanos - originNanos)
+            .thenComparingLong(entry -> entry.id);
     private final Map<Long, Address> addressesByPrefix = new HashMap<>();
-    private final Map<T, Address> addressesByConnection = new HashMap<>();
-    private final NavigableMap<Integer, SequencedSet<Address>> addressesByCount = new TreeMap<>();
+    private final Map<T, Entry> entriesByConnection = new HashMap<>();
+    private final NavigableSet<Address> addresses =
+            new TreeSet<>(Comparator.<Address>comparingInt(address -> -address.entries.size())
+                    .thenComparing(address -> address.entries.first(), entryOrder));
+    private long nextEntryId;
 
     int getSize() {
-        return addressesByConnection.size();
+        return entriesByConnection.size();
     }
 
-    void addConnection(T connection, long addressPrefix) {
+    /** {@code lastInputClock} returns the {@link System#nanoTime} of the connection's last input. */
+    void addConnection(T connection, long addressPrefix, LongSupplier lastInputClock) {
         Address address = addressesByPrefix.computeIfAbsent(addressPrefix, Address::new);
-        addressesByConnection.put(connection, address);
-        recordInput(connection);
-    }
-
-    void recordInput(T connection) {
-        Address address = addressesByConnection.get(connection);
-        if (address != null) {
-            updateAddress(address, () -> address.connections.addLast(connection));
-        }
+        var entry = new Entry(connection, address, lastInputClock);
+        entriesByConnection.put(connection, entry);
+        updateAddress(address, () -> address.entries.add(entry));
     }
 
     void removeConnection(T connection) {
-        Address address = addressesByConnection.remove(connection);
-        if (address != null) {
-            updateAddress(address, () -> address.connections.remove(connection));
+        Entry entry = entriesByConnection.remove(connection);
+        if (entry != null) {
+            updateAddress(entry.address, () -> entry.address.entries.remove(entry));
         }
     }
 
     /** Removes and returns the connection to close. There must be one. */
     T evictConnection() {
-        T connection =
-                addressesByCount.lastEntry().getValue().getFirst().connections.getFirst();
-        removeConnection(connection);
-        return connection;
+        long startNanos = System.nanoTime();
+        while (true) {
+            Entry entry = addresses.first().entries.first();
+            long inputNanos = entry.lastInputClock.getAsLong();
+            // The second condition ends the search even if every connection keeps receiving input.
+            if (inputNanos - entry.inputNanos <= 0 || entry.inputNanos - startNanos > 0) {
+                removeConnection(entry.connection);
+                return entry.connection;
+            }
+            updateAddress(entry.address, () -> {
+                entry.address.entries.remove(entry);
+                entry.inputNanos = inputNanos;
+                entry.address.entries.add(entry);
+            });
+        }
     }
 
     private void updateAddress(Address address, Runnable change) {
-        int previousCount = address.connections.size();
+        if (!address.entries.isEmpty()) {
+            addresses.remove(address);
+        }
         change.run();
-        int count = address.connections.size();
-        if (count == 0) {
+        if (address.entries.isEmpty()) {
             addressesByPrefix.remove(address.prefix);
         } else {
-            addressesByCount.computeIfAbsent(count, _ -> new LinkedHashSet<>()).addLast(address);
-        }
-        if (count != previousCount) {
-            addressesByCount.computeIfPresent(
-                    previousCount,
-                    (_, addresses) -> addresses.remove(address) && addresses.isEmpty() ? null : addresses);
+            addresses.add(address);
         }
     }
 }

@@ -4,7 +4,6 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -13,9 +12,9 @@ import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
@@ -39,8 +38,7 @@ public final class InboundConnections {
     private final int maxCount;
     private final List<Channel> serverChannels = new ArrayList<>();
     private final EvictionOrder<Channel> evictableChannels = new EvictionOrder<>();
-    private final SequencedSet<Channel> unidentifiedChannels = new LinkedHashSet<>();
-    private final InputRecorder inputRecorder = new InputRecorder();
+    private final SequencedMap<Channel, InputRecorder> unidentifiedChannels = new LinkedHashMap<>();
     private int openCount;
 
     /** The accepted connections that have not reached their thread yet. */
@@ -99,8 +97,10 @@ public final class InboundConnections {
 
     /** Notes that the client of {@code channel} is known. The caller bounds the channels that are not evictable. */
     public synchronized void markIdentified(Channel channel, boolean isEvictable) {
-        if (unidentifiedChannels.remove(channel) && isEvictable) {
-            evictableChannels.addConnection(channel, NettyChannels.getAddressPrefix(channel));
+        InputRecorder recorder = unidentifiedChannels.remove(channel);
+        if (recorder != null && isEvictable) {
+            evictableChannels.addConnection(
+                    channel, NettyChannels.getAddressPrefix(channel), () -> recorder.lastInputNanos);
         }
     }
 
@@ -127,7 +127,7 @@ public final class InboundConnections {
                 return false;
             }
             Channel oldest = evictableChannels.getSize() == 0 || unidentifiedChannels.size() > maxCount / 4
-                    ? unidentifiedChannels.removeFirst()
+                    ? unidentifiedChannels.pollFirstEntry().getKey()
                     : evictableChannels.evictConnection();
             // This skips the TLS closure alert, which a client that does not read could delay.
             oldest.eventLoop().execute(() -> oldest.unsafe().close(oldest.voidPromise()));
@@ -139,15 +139,12 @@ public final class InboundConnections {
     }
 
     private synchronized void trackChannel(Channel channel) {
-        unidentifiedChannels.add(channel);
+        var inputRecorder = new InputRecorder();
+        unidentifiedChannels.put(channel, inputRecorder);
         untrackedCount--;
         updateAccepting();
         channel.pipeline().addFirst(inputRecorder);
         channel.closeFuture().addListener(_ -> removeChannel(channel));
-    }
-
-    private synchronized void recordInput(Channel channel) {
-        evictableChannels.recordInput(channel);
     }
 
     private synchronized void removeChannel(Channel channel) {
@@ -157,11 +154,12 @@ public final class InboundConnections {
         updateAccepting();
     }
 
-    @ChannelHandler.Sharable
-    private final class InputRecorder extends ChannelInboundHandlerAdapter {
+    private static final class InputRecorder extends ChannelInboundHandlerAdapter {
+        volatile long lastInputNanos = System.nanoTime();
+
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
-            recordInput(context.channel());
+            lastInputNanos = System.nanoTime();
             context.fireChannelRead(message);
         }
     }

@@ -8,11 +8,11 @@ import org.signonce.runtime.tls.TlsIdentity;
 /** The certificate and key that an environment presents. Only {@link #replaceIdentity} needs the event loop. */
 public final class LocalIdentity {
     private final TlsContexts contexts;
-    private final NettyTransport transport;
+    private final Runnable replaceConnections;
 
-    LocalIdentity(TlsContexts contexts, NettyTransport transport) {
+    LocalIdentity(TlsContexts contexts, Runnable replaceConnections) {
         this.contexts = contexts;
-        this.transport = transport;
+        this.replaceConnections = replaceConnections;
     }
 
     public TlsIdentity getIdentity() {
@@ -22,7 +22,7 @@ public final class LocalIdentity {
     /** Presents {@code identity} in later calls and to later clients. No call fails, and incoming connections stay open. */
     public void replaceIdentity(TlsIdentity identity) {
         contexts.setIdentity(identity);
-        transport.replaceAllConnections();
+        replaceConnections.run();
     }
 
     /** Completes the sentence "The certificate ...", or returns null if it is valid in this environment's organization. */

@@ -33,6 +33,9 @@ public final class NettyChannels {
     /** The resolution of the times that the kernel reports for a socket, at worst. */
     private static final long KERNEL_TICK_MILLIS = 10;
 
+    /** A shorter wait is within the kernel's resolution, so it is not worth a system call for each request. */
+    private static final long MAX_UNREPORTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(KERNEL_TICK_MILLIS) / 2;
+
     /** How much of a socket's recent output the peer's kernel is known to have received. */
     enum Acknowledgment {
         NONE,
@@ -92,10 +95,13 @@ public final class NettyChannels {
      * current time. Call it on the channel's thread.
      */
     public static long readArrivalNanos(Channel channel) {
-        long waitMillis = channel instanceof EpollSocketChannel socket && socket.isOpen()
-                ? socket.tcpInfo().lastDataRecv()
-                : 0;
-        return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(waitMillis);
+        long nowNanos = System.nanoTime();
+        if (PacedIoHandler.hasPolledSince(nowNanos - MAX_UNREPORTED_WAIT_NANOS)
+                || !(channel instanceof EpollSocketChannel socket)
+                || !socket.isOpen()) {
+            return nowNanos;
+        }
+        return nowNanos - TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv());
     }
 
     /** Returns whether the kernel knows that the peer has closed {@code channel}, as after a timeout in the accept queue. */

@@ -53,16 +53,21 @@ final class NettyTransport implements Transport {
     @Override
     public void trustOrganization(OrganizationTrust trust) {
         if (tlsContexts.trustOrganization(trust)) {
-            replaceConnections(getConnections(trust.organization()));
+            replaceConnections(trust.organization());
         }
+    }
+
+    /** Makes later calls to {@code organization} use new connections, which check its current trust. */
+    void replaceConnections(String organization) {
+        closeWhenIdle(getConnections(organization));
     }
 
     /** Makes later calls use new connections, which present the current identity. */
     void replaceAllConnections() {
-        connectionsByOrganization.values().forEach(NettyTransport::replaceConnections);
+        connectionsByOrganization.values().forEach(NettyTransport::closeWhenIdle);
     }
 
-    private static void replaceConnections(Map<Endpoint, ClientConnection> connections) {
+    private static void closeWhenIdle(Map<Endpoint, ClientConnection> connections) {
         List<ClientConnection> replaced = List.copyOf(connections.values());
         connections.clear();
         replaced.forEach(ClientConnection::closeWhenIdle);

@@ -5,36 +5,89 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Polls sockets at most once per interval. A thread with thousands of connections would otherwise be woken for every
- * message, and would wake the event loop for each. Input after an idle interval is read at once. See journal/io-threads.md.
+ * Batches the wake-ups of a thread that serves sockets. It polls them at most once per interval, because thousands of
+ * connections would otherwise wake it for every message, and it wakes the event loop once for all the tasks of a poll. A
+ * task from another thread, and input after an idle interval, are handled at once. See journal/wake-ups.md.
  */
 final class PacedIoHandler implements IoHandler {
-    static final IoHandlerFactory FACTORY = executor ->
-            new PacedIoHandler(NettyChannels.createIoHandlerFactory().newHandler(executor));
+    static final long POLL_INTERVAL_NANOS = 2_000_000;
 
-    private static final long POLL_INTERVAL_NANOS = 2_000_000;
+    /** Bounds the delay of a task during a long poll. */
+    private static final int MAX_DEFERRED_TASKS = 64;
+
+    private static final ThreadLocal<PacedIoHandler> CURRENT = new ThreadLocal<>();
 
     private final IoHandler delegate;
-    private long lastPollNanos = System.nanoTime();
+    private final long intervalNanos;
+    private final @Nullable EventLoop consumer;
+    private final AtomicReference<@Nullable Thread> parkedThread = new AtomicReference<>();
+    private long pollNanos = System.nanoTime();
+    private long previousPollNanos = pollNanos;
+    private int deferredTaskCount;
 
-    private PacedIoHandler(IoHandler delegate) {
+    private PacedIoHandler(IoHandler delegate, long intervalNanos, @Nullable EventLoop consumer) {
         this.delegate = delegate;
+        this.intervalNanos = intervalNanos;
+        this.consumer = consumer;
+    }
+
+    /** {@code consumer} is the event loop to which the threads pass their input, or null if they handle it themselves. */
+    static IoHandlerFactory createFactory(long intervalNanos, @Nullable EventLoop consumer) {
+        return executor -> new PacedIoHandler(
+                NettyChannels.createIoHandlerFactory().newHandler(executor), intervalNanos, consumer);
+    }
+
+    /** Returns whether the current thread will wake {@code eventLoop} for a new task before it next waits. */
+    @SuppressWarnings("ReferenceEquality") // An event loop has no value.
+    static boolean tryDeferWakeUp(EventLoop eventLoop) {
+        PacedIoHandler handler = CURRENT.get();
+        return handler != null
+                && handler.consumer == eventLoop
+                && ++handler.deferredTaskCount % MAX_DEFERRED_TASKS != 0;
+    }
+
+    /** Returns whether the input that the current thread is reading arrived after {@code nanos}, as far as it knows. */
+    static boolean hasPolledSince(long nanos) {
+        PacedIoHandler handler = CURRENT.get();
+        return handler != null && handler.previousPollNanos - nanos >= 0;
     }
 
     @Override
     public int run(IoHandlerContext context) {
-        if (context.canBlock()) {
-            LockSupport.parkNanos(lastPollNanos + POLL_INTERVAL_NANOS - System.nanoTime());
+        wakeConsumer();
+        long dueNanos = pollNanos + intervalNanos;
+        if (dueNanos - System.nanoTime() > 0) {
+            parkedThread.set(Thread.currentThread());
+            if (context.canBlock()) {
+                LockSupport.parkNanos(dueNanos - System.nanoTime());
+            }
+            parkedThread.set(null);
+            if (dueNanos - System.nanoTime() > 0) {
+                return 0;
+            }
         }
-        lastPollNanos = System.nanoTime();
-        return delegate.run(context);
+        previousPollNanos = pollNanos;
+        pollNanos = System.nanoTime();
+        int eventCount = delegate.run(context);
+        wakeConsumer();
+        return eventCount;
+    }
+
+    private void wakeConsumer() {
+        if (deferredTaskCount != 0 && consumer != null) {
+            deferredTaskCount = 0;
+            consumer.wakeUp();
+        }
     }
 
     @Override
     public void initialize() {
+        CURRENT.set(this);
         delegate.initialize();
     }
 
@@ -55,6 +108,9 @@ final class PacedIoHandler implements IoHandler {
 
     @Override
     public void wakeup() {
+        if (parkedThread.get() != null) {
+            LockSupport.unpark(parkedThread.getAndSet(null));
+        }
         delegate.wakeup();
     }
 

@@ -3,9 +3,12 @@ package org.signonce.runtime.production;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -15,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -58,11 +62,12 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     private final EventLoop eventLoop;
     private final EventLoopGroup acceptThread;
     private final EventLoopGroup ioThreads;
+    private final @Nullable PeerThreads peerThreads;
     private final InboundConnections inboundConnections;
     private final ForkJoinPool workers;
     private final ExecutorService diskThreads;
     private final HostResolver resolver;
-    private final NettyTransport transport;
+    private final LocalIdentity localIdentity;
     private final RpcNetwork network;
     private final RpcServer server;
     private final Metrics metrics = new Metrics();
@@ -81,16 +86,22 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
         this.networkId = builder.networkId;
         this.tlsContexts = tlsContexts;
         this.stopCause = new IllegalStateException("environment %s is closed".formatted(name));
+        Consumer<Throwable> onUncaughtException = cause -> halt("uncaught exception", cause);
         this.eventLoop = new EventLoop(
-                name,
-                builder.pacesEventLoop || builder.ioThreadCount > 0
-                        ? PacedIoHandler.FACTORY
+                name + "-loop",
+                builder.pacesEventLoop
+                        ? PacedIoHandler.createFactory(PacedIoHandler.POLL_INTERVAL_NANOS, null)
                         : NettyChannels.createIoHandlerFactory(),
-                cause -> halt("uncaught exception", cause));
+                onUncaughtException);
+        this.peerThreads = builder.peerThreadCount == 0
+                ? null
+                : new PeerThreads(builder, eventLoop, tlsContexts, onUncaughtException);
         this.ioThreads = builder.ioThreadCount == 0
                 ? eventLoop.getGroup()
                 : new MultiThreadIoEventLoopGroup(
-                        builder.ioThreadCount, new DefaultThreadFactory(name + "-io", true), PacedIoHandler.FACTORY);
+                        builder.ioThreadCount,
+                        new DefaultThreadFactory(name + "-io", true),
+                        PacedIoHandler.createFactory(PacedIoHandler.POLL_INTERVAL_NANOS, eventLoop));
         this.acceptThread = builder.ioThreadCount == 0
                 ? eventLoop.getGroup()
                 : new MultiThreadIoEventLoopGroup(
@@ -102,9 +113,15 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
                 Thread.ofPlatform().name(name + "-disk-", 0).daemon().factory());
         String organization = builder.identity == null ? null : builder.identity.getOrganization();
         this.resolver = new HostResolver(eventLoop, builder.hostLookup);
-        this.transport = new NettyTransport(resolver, eventLoop, tlsContexts, builder.networkId);
-        this.network = new RpcNetwork(this, builder.networkId, organization, transport);
-        this.server = new RpcServer(eventLoop, inboundConnections, tlsContexts, network, organization);
+        if (peerThreads == null) {
+            var transport = new NettyTransport(resolver, eventLoop, tlsContexts, networkId);
+            this.network = new RpcNetwork(this, networkId, organization, transport);
+            this.localIdentity = new LocalIdentity(tlsContexts, transport::replaceAllConnections);
+        } else {
+            this.network = new RpcNetwork(this, networkId, organization, peerThreads);
+            this.localIdentity = new LocalIdentity(tlsContexts, peerThreads::replaceAllConnections);
+        }
+        this.server = new RpcServer(eventLoop, inboundConnections, peerThreads, tlsContexts, network, organization);
         metrics.registerGauge("signonce_rpc_connections", "Open incoming connections.", server::getConnectionCount);
     }
 
@@ -263,7 +280,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
 
     /** Returns the certificate that this environment presents. It must have one. */
     public LocalIdentity getLocalIdentity() {
-        return new LocalIdentity(tlsContexts, transport);
+        return localIdentity;
     }
 
     /** Returns a network that shares no connection with any other of this environment. Use it on the event loop. */
@@ -320,14 +337,25 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     }
 
     private void terminate(boolean isHalt) {
-        eventLoop
-                .stop()
-                .addListener(_ -> acceptThread
-                        .shutdownGracefully(0, 2, TimeUnit.SECONDS)
-                        .addListener(_ -> ioThreads
-                                .shutdownGracefully(0, 2, TimeUnit.SECONDS)
-                                .addListener(_ -> releaseResources(isHalt))));
+        List<Future<?>> stops = new ArrayList<>();
+        stops.add(eventLoop.stop());
+        if (peerThreads != null) {
+            stops.addAll(peerThreads.stopThreads());
+        }
+        var runningCount = new AtomicInteger(stops.size());
+        stops.forEach(stop -> stop.addListener(_ -> {
+            if (runningCount.decrementAndGet() == 0) {
+                stopInboundThreads(() -> releaseResources(isHalt));
+            }
+        }));
         pendingAborts.forEach(Runnable::run);
+    }
+
+    private void stopInboundThreads(Runnable onStopped) {
+        acceptThread
+                .shutdownGracefully(0, 2, TimeUnit.SECONDS)
+                .addListener(_ ->
+                        ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).addListener(_ -> onStopped.run()));
     }
 
     private void releaseResources(boolean isHalt) {

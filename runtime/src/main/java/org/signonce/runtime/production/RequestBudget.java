@@ -40,10 +40,20 @@ final class RequestBudget {
         private final Runnable onEvicted;
         private long reservedBytes;
         private boolean isClosed;
+        private volatile long lastInputNanos = System.nanoTime();
 
         private Account(boolean isTrusted, Runnable onEvicted) {
             this.onEvicted = onEvicted;
             this.isTrusted = isTrusted;
+        }
+
+        /** Makes this connection the last one of its address to be evicted. */
+        void recordInput() {
+            lastInputNanos = System.nanoTime();
+        }
+
+        long getLastInputNanos() {
+            return lastInputNanos;
         }
 
         boolean tryReserve(long bodyBytes) {

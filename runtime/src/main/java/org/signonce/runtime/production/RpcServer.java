@@ -16,6 +16,7 @@ final class RpcServer {
 
     private final EventLoop eventLoop;
     private final InboundConnections connections;
+    private final @Nullable PeerThreads peerThreads;
     private final TlsContexts tlsContexts;
     private final RpcNetwork network;
     private final ClientQuotas quotas;
@@ -25,11 +26,13 @@ final class RpcServer {
     RpcServer(
             EventLoop eventLoop,
             InboundConnections connections,
+            @Nullable PeerThreads peerThreads,
             TlsContexts tlsContexts,
             RpcNetwork network,
             @Nullable String organization) {
         this.eventLoop = eventLoop;
         this.connections = connections;
+        this.peerThreads = peerThreads;
         this.tlsContexts = tlsContexts;
         this.network = network;
         this.quotas = new ClientQuotas(
@@ -53,6 +56,13 @@ final class RpcServer {
                 : certificate.createCaller(connectionId, NettyChannels.getAddressPrefix(channel));
         connections.markIdentified(channel, /* isEvictable= */ caller.isAnonymous());
         return caller;
+    }
+
+    /** Takes the connection of another node off the paced threads, where its requests would wait behind those of terminals. */
+    void moveToPeerThread(ServerConnection connection) {
+        if (peerThreads != null) {
+            ChannelMigration.migrateChannel(connection.channel, connection, peerThreads.selectInboundThread());
+        }
     }
 
     TlsContexts getTlsContexts() {

@@ -47,6 +47,9 @@ final class ServerConnection extends FramedConnection {
                 server.getQuotas().openAccount(caller, () -> runOnChannelThread(this::handleEviction));
         session = new Session(caller, account);
         channel.closeFuture().addListener(_ -> server.getQuotas().closeAccount(caller, account));
+        if (!caller.isAnonymous()) {
+            server.moveToPeerThread(this);
+        }
     }
 
     private void handleEviction() {
@@ -67,7 +70,7 @@ final class ServerConnection extends FramedConnection {
     @Override
     void handleInput() {
         if (session != null) {
-            server.getQuotas().recordInput(session.caller(), session.account());
+            session.account().recordInput();
         }
         if (!isFrameTimerRunning) {
             watchPartialFrame();
@@ -177,7 +180,8 @@ final class ServerConnection extends FramedConnection {
         if (channel.eventLoop().inEventLoop()) {
             task.run();
         } else {
-            channel.eventLoop().execute(task);
+            // The channel may move to another thread meanwhile.
+            channel.eventLoop().execute(() -> runOnChannelThread(task));
         }
     }
 

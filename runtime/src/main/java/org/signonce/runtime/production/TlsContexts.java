@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.tls.TlsIdentity;
 
-/**
- * The identity, the trusted CAs and the TLS 1.3 contexts of one environment. Changes and client contexts belong to the event
- * loop, and the other methods are thread-safe.
- */
+/** The identity, the trusted CAs and the TLS 1.3 contexts of one environment. Thread-safe. */
 final class TlsContexts {
     private final Map<String, CertificateVerifier> verifiers = new ConcurrentHashMap<>();
     private final Map<String, SslContext> clientContexts = new HashMap<>();
@@ -30,7 +27,7 @@ final class TlsContexts {
     }
 
     /** Returns whether {@code trust} took effect. With the current serial, it can only add revocations. */
-    boolean trustOrganization(OrganizationTrust trust) {
+    synchronized boolean trustOrganization(OrganizationTrust trust) {
         CertificateVerifier current = verifiers.get(trust.organization());
         OrganizationTrust merged = current == null ? trust : current.trust().mergeTrust(trust);
         if (current != null && current.trust().equals(merged)) {
@@ -55,13 +52,13 @@ final class TlsContexts {
         return current;
     }
 
-    void setIdentity(TlsIdentity next) {
+    synchronized void setIdentity(TlsIdentity next) {
         identity = next;
         clientContexts.clear();
     }
 
     /** Returns a context that accepts only servers with a certificate from a CA of {@code organization}. */
-    SslContext getClientContext(String organization) throws SSLException {
+    synchronized SslContext getClientContext(String organization) throws SSLException {
         SslContext context = clientContexts.get(organization);
         if (context == null) {
             CertificateVerifier verifier = verifiers.get(organization);

@@ -16,7 +16,6 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
-import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.access.AccessGuard;
 import org.signonce.runtime.rpc.CallResult;
@@ -37,17 +36,22 @@ public final class RpcNetwork implements Network {
     private final Environment environment;
     private final NetworkId networkId;
     private final @Nullable String organization;
-    private final Transport transport;
+    private final CallSender sender;
     private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
     private volatile @Nullable AccessGuard guard;
 
     /** {@code organization} is this process's own, or null if it is anonymous. */
     public RpcNetwork(
             Environment environment, NetworkId networkId, @Nullable String organization, Transport transport) {
+        this(environment, networkId, organization, new RpcCallSender(environment::schedule, networkId, transport));
+    }
+
+    /** {@code sender} may use other threads, but runs its callbacks on the event loop. */
+    public RpcNetwork(Environment environment, NetworkId networkId, @Nullable String organization, CallSender sender) {
         this.environment = environment;
         this.networkId = networkId;
         this.organization = organization;
-        this.transport = transport;
+        this.sender = sender;
     }
 
     /** Enforces {@link AccessTable} and serves key proofs. A node calls this before it listens. */
@@ -117,19 +121,17 @@ public final class RpcNetwork implements Network {
             environment.execute(() -> callback.accept(new CallResult.Failure<>(ErrorCode.TOO_LARGE, message)));
             return;
         }
-        PendingCall<R> call = new PendingCall<>(request.method(), callback);
-        call.timer = environment.schedule(timeout, () -> call.expire(endpoint, timeout));
-        call.exchange = transport.send(endpoint, request, call::complete);
+        sender.call(endpoint, request, timeout, callback);
     }
 
     @Override
     public void closeIdleConnection(Endpoint endpoint) {
-        transport.closeIdleConnection(endpoint);
+        sender.closeIdleConnection(endpoint);
     }
 
     @Override
     public void trustOrganization(OrganizationTrust trust) {
-        transport.trustOrganization(trust);
+        sender.trustOrganization(trust);
     }
 
     /** Returns the message of a {@code TOO_LARGE} error. */
@@ -229,44 +231,6 @@ public final class RpcNetwork implements Network {
         @Override
         public long getArrivalNanos() {
             return delegate.getArrivalNanos();
-        }
-    }
-
-    private final class PendingCall<R> {
-        private final Method<?, R> method;
-        private final Consumer<CallResult<R>> callback;
-        private Cancellable timer = Cancellable.NONE;
-        private Cancellable exchange = Cancellable.NONE;
-        private boolean isCompleted;
-
-        private PendingCall(Method<?, R> method, Consumer<CallResult<R>> callback) {
-            this.method = method;
-            this.callback = callback;
-        }
-
-        private void expire(Endpoint endpoint, Duration timeout) {
-            exchange.cancel();
-            complete(new CallResult.Failure<>(
-                    ErrorCode.TIMEOUT,
-                    endpoint + " did not answer " + method.name() + " within " + timeout.toMillis() + " ms"));
-        }
-
-        private void complete(CallResult<byte[]> reply) {
-            if (!isCompleted) {
-                isCompleted = true;
-                timer.cancel();
-                callback.accept(decodeReply(reply));
-            }
-        }
-
-        private CallResult<R> decodeReply(CallResult<byte[]> reply) {
-            try {
-                return reply.map(body -> method.responseCodec().decode(networkId, body));
-            } catch (DecodeException exception) {
-                return new CallResult.Failure<>(
-                        ErrorCode.MALFORMED,
-                        "invalid %s response: %s".formatted(method.name(), exception.getMessage()));
-            }
         }
     }
 

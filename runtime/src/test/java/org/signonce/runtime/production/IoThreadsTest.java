@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.rpc.CallResult;
@@ -52,6 +54,42 @@ class IoThreadsTest {
 
             assertThat(matches).allMatch(CompletableFuture::join);
             assertThat(handlerThreads).containsExactly(fixture.server.<Thread>callOnLoop(Thread::currentThread));
+        }
+    }
+
+    /** The requests follow the handshake directly, so they arrive while their connection changes threads. */
+    @Test
+    void shouldDecodeTheMessagesOfNodesOnPeerThreadsAndKeepTheirOrder() {
+        try (var fixture = new TransportFixture(/* ioThreadCount= */ 2)) {
+            Set<String> decodingThreads = ConcurrentHashMap.newKeySet();
+            var codec = new Codec<Long>(ByteWriter::writeLong, reader -> {
+                decodingThreads.add(Thread.currentThread().getName());
+                return reader.readLong();
+            });
+            var method = new Method<>(9, "echo_index", Access.PUBLIC, codec, codec);
+            fixture.server.runOnLoop(() ->
+                    fixture.server.getNetwork().register(method, (_, index, responder) -> responder.respond(index)));
+
+            for (int clientIndex = 0; clientIndex < 20; clientIndex++) {
+                ProductionEnvironment client = fixture.createEnvironment(TransportFixture.BETA.issue("node"));
+                Set<Thread> callbackThreads = ConcurrentHashMap.newKeySet();
+                List<Long> replies = client.await(onReplies -> {
+                    List<Long> indexes = new ArrayList<>();
+                    for (long index = 0; index < 500; index++) {
+                        client.getNetwork().call(fixture.endpoint, method, index, TIMEOUT, result -> {
+                            callbackThreads.add(Thread.currentThread());
+                            indexes.add(result.getOrThrow());
+                            if (indexes.size() == 500) {
+                                onReplies.accept(indexes);
+                            }
+                        });
+                    }
+                });
+
+                assertThat(replies).isSorted().doesNotHaveDuplicates();
+                assertThat(callbackThreads).containsExactly(client.<Thread>callOnLoop(Thread::currentThread));
+            }
+            assertThat(decodingThreads).allMatch(name -> name.startsWith("test-peer"));
         }
     }
 

@@ -53,7 +53,7 @@ class RequestBudgetTest {
         List<RequestBudget.Account> accounts = IntStream.range(0, ClientQuotas.MAX_ANONYMOUS_CONNECTIONS)
                 .mapToObj(index -> quotas.openAccount(anonymous, () -> evictedIndexes.add(index)))
                 .toList();
-        quotas.recordInput(anonymous, accounts.get(0));
+        accounts.get(0).recordInput();
 
         assertThat(quotas.openAccount(anonymous, () -> {}).tryReserve(0)).isTrue();
         assertThat(evictedIndexes).containsExactly(1);

@@ -44,6 +44,7 @@ final class TransportFixture implements AutoCloseable {
         this(0);
     }
 
+    /** Every environment gets {@code ioThreadCount} I/O threads, and as many peer threads. */
     TransportFixture(int ioThreadCount) {
         this.ioThreadCount = ioThreadCount;
         startServer(ALPHA.issue("server"), 0);
@@ -72,6 +73,7 @@ final class TransportFixture implements AutoCloseable {
     ProductionEnvironment createEnvironment(TlsIdentity identity) {
         EnvironmentBuilder builder = ProductionEnvironment.builder("test", NETWORK_ID)
                 .setIoThreadCount(ioThreadCount)
+                .setPeerThreadCount(ioThreadCount)
                 .trustOrganization("alpha", ALPHA.getCertificatePem())
                 .trustOrganization("beta", BETA.getCertificatePem());
         environments.add((identity == null ? builder : builder.setIdentity(identity)).build());

@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.rpc.CallResult;
@@ -25,9 +27,16 @@ import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.tls.CertificateAuthority;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@ParameterizedClass
+@ValueSource(ints = {0, 2})
 class TransportTest {
-    private final TransportFixture fixture = new TransportFixture();
-    private final ProductionEnvironment client = fixture.createEnvironment(null);
+    private final TransportFixture fixture;
+    private final ProductionEnvironment client;
+
+    TransportTest(int ioThreadCount) {
+        fixture = new TransportFixture(ioThreadCount);
+        client = fixture.createEnvironment(null);
+    }
 
     @AfterEach
     void closeFixture() {

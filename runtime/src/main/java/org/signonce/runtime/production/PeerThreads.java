@@ -1,0 +1,98 @@
+package org.signonce.runtime.production;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.EncodedRequest;
+import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.OrganizationTrust;
+import org.signonce.runtime.transport.CallSender;
+import org.signonce.runtime.transport.RpcCallSender;
+
+/**
+ * The threads that serve a node's connections to and from other nodes. They do the TLS, framing, decoding and timeouts of
+ * the event loop's calls, and poll without pacing. All calls to one organization use one thread, so they keep their order.
+ */
+final class PeerThreads implements CallSender {
+    private record PeerThread(EventLoop loop, NettyTransport transport, CallSender sender) {}
+
+    private final EventLoop eventLoop;
+    private final TlsContexts tlsContexts;
+    private final List<PeerThread> threads = new ArrayList<>();
+    private final Map<String, PeerThread> threadsByOrganization = new HashMap<>();
+    private final AtomicInteger inboundCount = new AtomicInteger();
+
+    PeerThreads(
+            EnvironmentBuilder builder,
+            EventLoop eventLoop,
+            TlsContexts tlsContexts,
+            Consumer<Throwable> onUncaughtException) {
+        this.eventLoop = eventLoop;
+        this.tlsContexts = tlsContexts;
+        for (int index = 0; index < builder.peerThreadCount; index++) {
+            var loop = new EventLoop(
+                    builder.name + "-peer", PacedIoHandler.createFactory(0, eventLoop), onUncaughtException);
+            var transport = new NettyTransport(
+                    new HostResolver(loop, builder.hostLookup), loop, tlsContexts, builder.networkId);
+            threads.add(
+                    new PeerThread(loop, transport, new RpcCallSender(loop::schedule, builder.networkId, transport)));
+        }
+    }
+
+    @Override
+    public <R> void call(
+            Endpoint endpoint, EncodedRequest<R> request, Duration timeout, Consumer<CallResult<R>> callback) {
+        PeerThread thread = selectThread(endpoint.organization());
+        thread.loop()
+                .execute(() -> thread.sender()
+                        .call(endpoint, request, timeout, result -> eventLoop.execute(() -> callback.accept(result))));
+    }
+
+    @Override
+    public void closeIdleConnection(Endpoint endpoint) {
+        PeerThread thread = selectThread(endpoint.organization());
+        thread.loop().execute(() -> thread.transport().closeIdleConnection(endpoint));
+    }
+
+    @Override
+    public void trustOrganization(OrganizationTrust trust) {
+        if (tlsContexts.trustOrganization(trust)) {
+            threads.forEach(
+                    thread -> thread.loop().execute(() -> thread.transport().replaceConnections(trust.organization())));
+        }
+    }
+
+    /** See {@link NettyTransport#replaceAllConnections}. */
+    void replaceAllConnections() {
+        threads.forEach(thread -> thread.loop().execute(thread.transport()::replaceAllConnections));
+    }
+
+    /** Returns the thread for a connection that another node has opened. Thread-safe. */
+    EventLoopGroup selectInboundThread() {
+        return threads.get(Math.floorMod(inboundCount.getAndIncrement(), threads.size()))
+                .loop()
+                .getGroup();
+    }
+
+    /** See {@link EventLoop#stop}. */
+    List<Future<?>> stopThreads() {
+        return threads.stream().<Future<?>>map(thread -> thread.loop().stop()).toList();
+    }
+
+    private PeerThread selectThread(String organization) {
+        eventLoop.requireCurrentThread();
+        PeerThread thread = threadsByOrganization.get(organization);
+        if (thread == null) {
+            thread = threads.get(threadsByOrganization.size() % threads.size());
+            threadsByOrganization.put(organization, thread);
+        }
+        return thread;
+    }
+}
