@@ -13,6 +13,7 @@ import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.production.LocalIdentity;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -49,6 +50,11 @@ public final class CertificateService {
 
     /** The last identity that was written to {@code previousTlsFile}. Only {@code fileQueue} uses it after the start. */
     private @Nullable TlsIdentity savedIdentity;
+
+    /** Parsing takes a signature and its verification, so an unchanged file is not parsed again. Only {@code fileQueue} uses it. */
+    private @Nullable ParsedFile parsedFile;
+
+    private record ParsedFile(String text, TlsIdentity identity) {}
 
     CertificateService(ProductionEnvironment environment, Path tlsFile) {
         this.environment = environment;
@@ -118,7 +124,11 @@ public final class CertificateService {
     }
 
     private TlsIdentity readFile() {
-        TlsIdentity identity = TlsIdentity.read(tlsFile);
+        String text = AtomicFiles.readPrivate(tlsFile);
+        if (parsedFile == null || !parsedFile.text().equals(text)) {
+            parsedFile = new ParsedFile(text, TlsIdentity.parseFile(tlsFile, text));
+        }
+        TlsIdentity identity = parsedFile.identity();
         try {
             if (!identity.equals(local.getIdentity())) {
                 requireValid(identity);

@@ -296,17 +296,34 @@ final class SegmentSet {
 
     /** Deletes the segments that start before {@code startPosition}, oldest first, so a crash leaves no gap. */
     void deleteBefore(long startPosition) throws IOException {
+        closeFiles(unlinkBefore(startPosition));
+    }
+
+    /**
+     * Like {@link #deleteBefore}, but leaves the deleted files to {@link #closeFiles}. The file system frees a file's pages
+     * and blocks only then, which takes several times as long as a commit.
+     */
+    List<DiskFile> unlinkBefore(long startPosition) throws IOException {
+        List<DiskFile> deletedFiles = new ArrayList<>();
         for (Segment segment : new ArrayList<>(segments.headMap(startPosition).values())) {
             segments.remove(segment.startPosition());
-            segment.file().close();
             if (spareFileNames.size() < MAX_SPARE_COUNT) {
+                segment.file().close();
                 String spareFileName = formatFileName(segment.startPosition(), SPARE_SUFFIX);
                 disk.rename(segment.fileName(), spareFileName);
                 spareFileNames.add(spareFileName);
             } else {
                 disk.delete(segment.fileName());
+                deletedFiles.add(segment.file());
             }
             disk.syncDirectory();
+        }
+        return deletedFiles;
+    }
+
+    static void closeFiles(List<DiskFile> files) throws IOException {
+        for (DiskFile file : files) {
+            file.close();
         }
     }
 

@@ -211,7 +211,12 @@ final class SegmentedLog implements RepairableLog {
         }
         startPosition = segmentStart;
         pendingChangeCount++;
-        runAfterReads(() -> segments.deleteBefore(segmentStart), () -> pendingChangeCount--);
+        readQueue.run(() -> {}, () -> writeQueue.submit(() -> segments.unlinkBefore(segmentStart), deletedFiles -> {
+            pendingChangeCount--;
+            if (!deletedFiles.isEmpty()) {
+                readQueue.run(() -> SegmentSet.closeFiles(deletedFiles), () -> {});
+            }
+        }));
     }
 
     @Override

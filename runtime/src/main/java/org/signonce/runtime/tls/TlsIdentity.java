@@ -14,7 +14,11 @@ import org.signonce.runtime.config.ConfigException;
 public record TlsIdentity(X509Certificate certificate, PrivateKey privateKey) {
     /** Reads a file that {@link #write} created, and refuses one that other users can read. */
     public static TlsIdentity read(Path path) {
-        String text = AtomicFiles.readPrivate(path);
+        return parseFile(path, AtomicFiles.readPrivate(path));
+    }
+
+    /** Like {@link #read}, for the {@code text} that was read from {@code path}. */
+    public static TlsIdentity parseFile(Path path, String text) {
         try {
             return parsePem(text);
         } catch (IllegalArgumentException exception) {
