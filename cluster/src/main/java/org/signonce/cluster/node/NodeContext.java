@@ -53,8 +53,8 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
     private static final int GATEWAY_IO_THREADS =
             Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3);
 
-    /** Keeps each peer thread less busy than the event loop, and the last vote request of a batch close behind the first. */
-    private static final int OPERATORS_PER_PEER_THREAD = 20;
+    /** With fewer operators, the hand-offs of a batch cost more than its TLS. See journal/wake-ups.md. */
+    private static final int OPERATORS_PER_PEER_THREAD = 16;
 
     public static NodeContext load(Path configFile) {
         return load(configFile, Map.of());
@@ -94,8 +94,9 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
     }
 
     private int computePeerThreadCount() {
-        int threadCount = Math.ceilDiv(directory.operators().size(), OPERATORS_PER_PEER_THREAD);
-        return Math.max(1, Math.min(threadCount, Runtime.getRuntime().availableProcessors() / 2));
+        return Math.min(
+                directory.operators().size() / OPERATORS_PER_PEER_THREAD,
+                Runtime.getRuntime().availableProcessors() / 2);
     }
 
     /** Creates the node on the event loop, recovers its state and listens. Blocks. */

@@ -211,12 +211,14 @@ final class SegmentedLog implements RepairableLog {
         }
         startPosition = segmentStart;
         pendingChangeCount++;
-        readQueue.run(() -> {}, () -> writeQueue.submit(() -> segments.unlinkBefore(segmentStart), deletedFiles -> {
-            pendingChangeCount--;
-            if (!deletedFiles.isEmpty()) {
-                readQueue.run(() -> SegmentSet.closeFiles(deletedFiles), () -> {});
-            }
-        }));
+        readQueue.run(
+                () -> {},
+                () -> writeQueue.submit(() -> segments.unlinkBefore(segmentStart), deletedFiles -> {
+                    pendingChangeCount--;
+                    if (!deletedFiles.isEmpty()) {
+                        readQueue.run(() -> SegmentSet.closeFiles(deletedFiles), () -> {});
+                    }
+                }));
     }
 
     @Override

@@ -74,8 +74,8 @@ public final class EnvironmentBuilder {
     }
 
     /**
-     * Moves the sockets, TLS and decoding of incoming connections from the event loop to {@code ioThreadCount} threads, which
-     * poll them every 2 ms. That pays for many small requests, and costs two thread switches for each large one.
+     * Moves the sockets, TLS and decoding of anonymous clients from the event loop to {@code ioThreadCount} threads, which
+     * poll them every 5 ms. That pays for many small requests, and costs two thread switches for each large one.
      */
     public EnvironmentBuilder setIoThreadCount(int ioThreadCount) {
         Arguments.requireNonNegative("ioThreadCount", ioThreadCount);
@@ -85,7 +85,7 @@ public final class EnvironmentBuilder {
 
     /**
      * Moves outgoing connections, and incoming ones that present a valid certificate, to {@code peerThreadCount} threads that
-     * read input at once. Response codecs then run on those threads.
+     * read input at once. Response codecs then run on those threads. With 0 the event loop serves those connections.
      */
     public EnvironmentBuilder setPeerThreadCount(int peerThreadCount) {
         Arguments.requireNonNegative("peerThreadCount", peerThreadCount);

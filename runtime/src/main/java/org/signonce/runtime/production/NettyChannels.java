@@ -33,9 +33,6 @@ public final class NettyChannels {
     /** The resolution of the times that the kernel reports for a socket, at worst. */
     private static final long KERNEL_TICK_MILLIS = 10;
 
-    /** A shorter wait is within the kernel's resolution, so it is not worth a system call for each request. */
-    private static final long MAX_UNREPORTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(KERNEL_TICK_MILLIS) / 2;
-
     /** How much of a socket's recent output the peer's kernel is known to have received. */
     enum Acknowledgment {
         NONE,
@@ -96,7 +93,8 @@ public final class NettyChannels {
      */
     public static long readArrivalNanos(Channel channel) {
         long nowNanos = System.nanoTime();
-        if (PacedIoHandler.hasPolledSince(nowNanos - MAX_UNREPORTED_WAIT_NANOS)
+        // A wait within the kernel's resolution is not worth a system call for each request.
+        if (PacedIoHandler.hasPolledSince(nowNanos - TimeUnit.MILLISECONDS.toNanos(KERNEL_TICK_MILLIS))
                 || !(channel instanceof EpollSocketChannel socket)
                 || !socket.isOpen()) {
             return nowNanos;

@@ -5,8 +5,10 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,15 @@ import org.jspecify.annotations.Nullable;
  * task from another thread, and input after an idle interval, are handled at once. See journal/wake-ups.md.
  */
 final class PacedIoHandler implements IoHandler {
-    static final long POLL_INTERVAL_NANOS = 2_000_000;
+    private static final long CLIENT_INTERVAL_NANOS = 2_000_000;
+
+    /**
+     * A gateway starts its batches at multiples of 10 ms on the wall clock. Its I/O threads poll just before those, so a
+     * request waits in the kernel instead of in the batch's queue, and is late for a batch only by {@link #LEAD_NANOS}.
+     */
+    private static final long SERVER_INTERVAL_NANOS = 5_000_000;
+
+    private static final long LEAD_NANOS = 500_000;
 
     /** Bounds the delay of a task during a long poll. */
     private static final int MAX_DEFERRED_TASKS = 64;
@@ -23,23 +33,39 @@ final class PacedIoHandler implements IoHandler {
     private static final ThreadLocal<PacedIoHandler> CURRENT = new ThreadLocal<>();
 
     private final IoHandler delegate;
-    private final long intervalNanos;
+    private final LongSupplier pollDelayNanos;
     private final @Nullable EventLoop consumer;
     private final AtomicReference<@Nullable Thread> parkedThread = new AtomicReference<>();
     private long pollNanos = System.nanoTime();
     private long previousPollNanos = pollNanos;
+    private long dueNanos = pollNanos;
     private int deferredTaskCount;
 
-    private PacedIoHandler(IoHandler delegate, long intervalNanos, @Nullable EventLoop consumer) {
+    private PacedIoHandler(IoHandler delegate, LongSupplier pollDelayNanos, @Nullable EventLoop consumer) {
         this.delegate = delegate;
-        this.intervalNanos = intervalNanos;
+        this.pollDelayNanos = pollDelayNanos;
         this.consumer = consumer;
     }
 
-    /** {@code consumer} is the event loop to which the threads pass their input, or null if they handle it themselves. */
-    static IoHandlerFactory createFactory(long intervalNanos, @Nullable EventLoop consumer) {
+    /** For an event loop that acts as thousands of clients. */
+    static IoHandlerFactory createClientFactory() {
+        return createFactory(() -> CLIENT_INTERVAL_NANOS, null);
+    }
+
+    /** For threads that pass the requests of thousands of clients to {@code consumer}. */
+    static IoHandlerFactory createServerFactory(EventLoop consumer) {
+        return createFactory(
+                () -> SERVER_INTERVAL_NANOS - (Instant.now().getNano() + LEAD_NANOS) % SERVER_INTERVAL_NANOS, consumer);
+    }
+
+    /** For threads that pass the messages of other nodes to {@code consumer}, and read them at once. */
+    static IoHandlerFactory createPeerFactory(EventLoop consumer) {
+        return createFactory(() -> 0, consumer);
+    }
+
+    private static IoHandlerFactory createFactory(LongSupplier pollDelayNanos, @Nullable EventLoop consumer) {
         return executor -> new PacedIoHandler(
-                NettyChannels.createIoHandlerFactory().newHandler(executor), intervalNanos, consumer);
+                NettyChannels.createIoHandlerFactory().newHandler(executor), pollDelayNanos, consumer);
     }
 
     /** Returns whether the current thread will wake {@code eventLoop} for a new task before it next waits. */
@@ -60,7 +86,6 @@ final class PacedIoHandler implements IoHandler {
     @Override
     public int run(IoHandlerContext context) {
         wakeConsumer();
-        long dueNanos = pollNanos + intervalNanos;
         if (dueNanos - System.nanoTime() > 0) {
             parkedThread.set(Thread.currentThread());
             if (context.canBlock()) {
@@ -72,7 +97,9 @@ final class PacedIoHandler implements IoHandler {
             }
         }
         previousPollNanos = pollNanos;
+        long delayNanos = pollDelayNanos.getAsLong();
         pollNanos = System.nanoTime();
+        dueNanos = pollNanos + delayNanos;
         int eventCount = delegate.run(context);
         wakeConsumer();
         return eventCount;

@@ -38,7 +38,7 @@ final class PeerThreads implements CallSender {
         this.tlsContexts = tlsContexts;
         for (int index = 0; index < builder.peerThreadCount; index++) {
             var loop = new EventLoop(
-                    builder.name + "-peer", PacedIoHandler.createFactory(0, eventLoop), onUncaughtException);
+                    builder.name + "-peer", PacedIoHandler.createPeerFactory(eventLoop), onUncaughtException);
             var transport = new NettyTransport(
                     new HostResolver(loop, builder.hostLookup), loop, tlsContexts, builder.networkId);
             threads.add(

@@ -89,9 +89,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
         Consumer<Throwable> onUncaughtException = cause -> halt("uncaught exception", cause);
         this.eventLoop = new EventLoop(
                 name + "-loop",
-                builder.pacesEventLoop
-                        ? PacedIoHandler.createFactory(PacedIoHandler.POLL_INTERVAL_NANOS, null)
-                        : NettyChannels.createIoHandlerFactory(),
+                builder.pacesEventLoop ? PacedIoHandler.createClientFactory() : NettyChannels.createIoHandlerFactory(),
                 onUncaughtException);
         this.peerThreads = builder.peerThreadCount == 0
                 ? null
@@ -101,7 +99,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
                 : new MultiThreadIoEventLoopGroup(
                         builder.ioThreadCount,
                         new DefaultThreadFactory(name + "-io", true),
-                        PacedIoHandler.createFactory(PacedIoHandler.POLL_INTERVAL_NANOS, eventLoop));
+                        PacedIoHandler.createServerFactory(eventLoop));
         this.acceptThread = builder.ioThreadCount == 0
                 ? eventLoop.getGroup()
                 : new MultiThreadIoEventLoopGroup(

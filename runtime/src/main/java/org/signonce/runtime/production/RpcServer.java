@@ -59,9 +59,12 @@ final class RpcServer {
     }
 
     /** Takes the connection of another node off the paced threads, where its requests would wait behind those of terminals. */
-    void moveToPeerThread(ServerConnection connection) {
-        if (peerThreads != null) {
-            ChannelMigration.migrateChannel(connection.channel, connection, peerThreads.selectInboundThread());
+    void movePeerConnection(ServerConnection connection) {
+        if (peerThreads != null || !eventLoop.isCurrentThread()) {
+            ChannelMigration.migrateChannel(
+                    connection.channel,
+                    connection,
+                    peerThreads == null ? eventLoop.getGroup() : peerThreads.selectInboundThread());
         }
     }
 

@@ -44,7 +44,7 @@ final class TransportFixture implements AutoCloseable {
         this(0);
     }
 
-    /** Every environment gets {@code ioThreadCount} I/O threads, and as many peer threads. */
+    /** Every environment gets {@code ioThreadCount} I/O threads, and as many peer threads if that is more than one. */
     TransportFixture(int ioThreadCount) {
         this.ioThreadCount = ioThreadCount;
         startServer(ALPHA.issue("server"), 0);
@@ -73,7 +73,7 @@ final class TransportFixture implements AutoCloseable {
     ProductionEnvironment createEnvironment(TlsIdentity identity) {
         EnvironmentBuilder builder = ProductionEnvironment.builder("test", NETWORK_ID)
                 .setIoThreadCount(ioThreadCount)
-                .setPeerThreadCount(ioThreadCount)
+                .setPeerThreadCount(ioThreadCount > 1 ? ioThreadCount : 0)
                 .trustOrganization("alpha", ALPHA.getCertificatePem())
                 .trustOrganization("beta", BETA.getCertificatePem());
         environments.add((identity == null ? builder : builder.setIdentity(identity)).build());

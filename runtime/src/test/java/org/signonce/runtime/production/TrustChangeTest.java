@@ -16,15 +16,23 @@ import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.tls.CertificateAuthority;
 import org.signonce.runtime.tls.TlsIdentity;
 
 /** Certificates, CAs and revocations change while connections are open. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class TrustChangeTest {
-    private final TransportFixture fixture = new TransportFixture(1);
+    private final TransportFixture fixture;
     private final CertificateAuthority next = CertificateAuthority.generate("alpha");
+
+    TrustChangeTest(int ioThreadCount) {
+        fixture = new TransportFixture(ioThreadCount);
+    }
 
     @AfterEach
     void closeFixture() {
