@@ -149,6 +149,15 @@ class LaneForwardingTest {
     }
 
     @Test
+    void slowPaymentCausesNoFurtherAttempt() {
+        fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(220));
+
+        assertThat(fixture.submitPayment(0, createTap())).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        assertThat(listForwardTargets()).containsExactly(3);
+    }
+
+    @Test
     void refusalForOverloadCausesNoFurtherAttempt() {
         fixture.reconfigureGateways(Map.of("min_payments_in_flight", 4, "max_payments_in_flight", 4));
         fixture.runBatches(12);

@@ -18,7 +18,7 @@ import org.signonce.protocol.rpc.Method;
 
 /** The calls from a gateway to the gateway of another lane. The callee serves each request itself, whatever its key. */
 public final class LaneMethods {
-    /** An empty list asks only for the advice. */
+    /** An empty list is a probe, which is answered at once. */
     public static final Method<List<ForwardedPayment>, ForwardReply> FORWARD_PAYMENTS = new Method<>(
             494,
             "gateway.forward_payments",

@@ -39,8 +39,8 @@ public final class PaymentForwarder {
     /** The least time between two calls to one member. */
     private static final long BATCH_INTERVAL_MILLIS = 5;
 
-    /** A member with an open call is silent once it has answered none for this time and its round trip. */
-    private static final long SILENCE_MILLIS = 100;
+    /** A member with an open call is probed once it has answered none for this time, and is silent after as long again. */
+    private static final long PROBE_DELAY_MILLIS = 50;
 
     /** The lane's timeout is shorter by this much and the round trip, so that its answer arrives in time. */
     private static final long REPLY_MARGIN_MILLIS = 5;
@@ -54,6 +54,8 @@ public final class PaymentForwarder {
     /** The refusals whose cause may be the state of one gateway. */
     private static final Set<RefusalCode> GATEWAY_FAULTS =
             EnumSet.of(RefusalCode.UNAVAILABLE, RefusalCode.NO_TIME_BOUND, RefusalCode.REVERSAL_KEY_UNREGISTERED);
+
+    private static final long NO_PROBE = Long.MAX_VALUE;
 
     private static final PaymentOutcome OVERLOADED = PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED);
 
@@ -186,7 +188,7 @@ public final class PaymentForwarder {
                 askedMembers.add(member);
                 MemberQueue queue = queuesByMember.computeIfAbsent(member, MemberQueue::new);
                 queue.addForward(this);
-                scheduleTimer(queue.getSilenceTimeoutMillis(), () -> checkSilence(queue));
+                scheduleTimer(PROBE_DELAY_MILLIS, () -> checkSilence(queue));
                 return;
             }
             isServedLocally = true;
@@ -202,8 +204,7 @@ public final class PaymentForwarder {
         }
 
         private void checkSilence(MemberQueue queue) {
-            long delayMillis =
-                    queue.lastReplyMillis + queue.getSilenceTimeoutMillis() - environment.getMonotonicMillis();
+            long delayMillis = queue.probeIfQuiet();
             if (delayMillis > 0) {
                 scheduleTimer(delayMillis, () -> checkSilence(queue));
             } else {
@@ -251,13 +252,25 @@ public final class PaymentForwarder {
         private long nextCallMillis = Long.MIN_VALUE;
         private long lastReplyMillis;
 
+/** When the probe that no reply has followed becomes overdue. */
+        private long probeDeadlineMillis = NO_PROBE;
+
         MemberQueue(Endpoint member) {
             this.member = member;
             this.lastReplyMillis = environment.getMonotonicMillis();
         }
 
-        long getSilenceTimeoutMillis() {
-            return SILENCE_MILLIS + router.getRoundTripMillis(member);
+        /** Returns the time until the next check, which is not positive if the member is silent. A probe tells silence from a slow payment. */
+        long probeIfQuiet() {
+            long nowMillis = environment.getMonotonicMillis();
+            if (nowMillis < lastReplyMillis + PROBE_DELAY_MILLIS) {
+                return lastReplyMillis + PROBE_DELAY_MILLIS - nowMillis;
+            }
+            if (probeDeadlineMillis == NO_PROBE) {
+                probeDeadlineMillis = nowMillis + PROBE_DELAY_MILLIS + router.getRoundTripMillis(member);
+                sendCall(List.of());
+            }
+            return probeDeadlineMillis - nowMillis;
         }
 
         void addForward(Forward forward) {
@@ -304,16 +317,22 @@ public final class PaymentForwarder {
                     && reply.outcomes().size() == forwards.size()) {
                 handleReply(forwards, reply);
             } else if (result instanceof CallResult.Failure<?> failure && failure.code() == ErrorCode.OVERLOADED) {
-                lastReplyMillis = environment.getMonotonicMillis();
+                recordReply();
                 forwards.forEach(forward -> forward.handleOutcome(OVERLOADED));
             } else {
+                probeDeadlineMillis = NO_PROBE;
                 router.recordState(member, GatewayState.UNAVAILABLE);
                 forwards.forEach(Forward::handleCallFailure);
             }
         }
 
-        private void handleReply(List<Forward> forwards, ForwardReply reply) {
+        private void recordReply() {
             lastReplyMillis = environment.getMonotonicMillis();
+            probeDeadlineMillis = NO_PROBE;
+        }
+
+        private void handleReply(List<Forward> forwards, ForwardReply reply) {
+            recordReply();
             router.recordState(member, reply.state());
             advice.recordAdvice(reply.admitPercent());
             for (int index = 0; index < forwards.size(); index++) {
