@@ -28,13 +28,13 @@ import org.signonce.runtime.config.Json;
  * @param committeeSize n, the number of operators in a committee; by default as many as possible
  * @param threshold k, the number of votes in a certificate; by default {@link CommitteeQuorum#createDefault}
  * @param committees number of genesis committees; 0 selects the fewest that include every operator
- * @param shardsPerCommittee initial shards of a committee at each operator; 1 by default, because a shard splits by itself;
+ * @param shardsPerCommittee least initial shards of a committee at each operator, besides which each lane has its own; 1 by default;
  *     0 selects {@code nodesPerOperator}
  * @param replicationFactor members of each shard; 0 selects 3, or {@code nodesPerOperator} if that is less
- * @param ledgerPartitions number of ledger partitions
+ * @param ledgerPartitions number of ledger partitions; by default one for each lane, and at least two
  * @param ledgerMirrors whether each ledger partition has a synchronous mirror
- * @param gatewayGroups number of groups of three gateways
- * @param watchtowers number of watchtower processes
+ * @param gatewayGroups number of groups of three gateways, which is the number of lanes
+ * @param watchtowers number of watchtower processes; by default a pair for every two lanes, or for each of an odd number
  * @param batchIntervalMillis ledger time between two batches
  * @param confirmationDepth batches after which a sealed batch is confirmed
  * @param acceptMarginMillis a receiver refuses a lock whose fallback time is nearer than this
@@ -125,6 +125,10 @@ public record Topology(
                 stated.remove(key);
             }
         }
+        if (stated.path("gateway_groups").asInt() > 2) {
+            // Their defaults were 2 before they followed the lanes.
+            List.of("ledger_partitions", "watchtowers").forEach(key -> stated.putIfAbsent(key, current.get(key)));
+        }
         for (String key : COMMITTEE_KEYS) {
             if (!stated.has(key)) {
                 stated.set(key, current.get(key));
@@ -173,10 +177,10 @@ public record Topology(
         private int shardsPerCommittee = 1;
         private int replicationFactor;
         private final Map<String, Object> controller = new TreeMap<>();
-        private int ledgerPartitions = 2;
+        private @Nullable Integer ledgerPartitions;
         private boolean ledgerMirrors = true;
         private int gatewayGroups = 1;
-        private int watchtowers = 2;
+        private @Nullable Integer watchtowers;
         private long batchIntervalMillis = NetworkParameters.DEFAULT_BATCH_INTERVAL_MILLIS;
         private int confirmationDepth = 1;
         private long acceptMarginMillis = NetworkParameters.DEFAULT_ACCEPT_MARGIN_MILLIS;
@@ -300,10 +304,10 @@ public record Topology(
                     committees,
                     shardsPerCommittee,
                     replicationFactor,
-                    ledgerPartitions,
+                    ledgerPartitions != null ? ledgerPartitions : Math.max(2, gatewayGroups),
                     ledgerMirrors,
                     gatewayGroups,
-                    watchtowers,
+                    watchtowers != null ? watchtowers : gatewayGroups % 2 == 0 ? gatewayGroups : 2 * gatewayGroups,
                     batchIntervalMillis,
                     confirmationDepth,
                     acceptMarginMillis,

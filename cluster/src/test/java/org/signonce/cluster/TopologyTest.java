@@ -30,6 +30,15 @@ class TopologyTest {
         assertThat(parseTopology(Json.format(topology))).isEqualTo(topology);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 2, 2", "2, 2, 2", "3, 3, 6", "6, 6, 6", "12, 12, 12"})
+    void ledgerPartitionsAndWatchtowersFollowTheLanes(int groupCount, int partitionCount, int watchtowerCount) {
+        Topology topology = parseTopology("{\"gateway_groups\": %d}".formatted(groupCount));
+
+        assertThat(topology.ledgerPartitions()).isEqualTo(partitionCount);
+        assertThat(topology.watchtowers()).isEqualTo(watchtowerCount);
+    }
+
     @Test
     void rejectsAnUnknownKeyAndAThresholdWithoutAMajority() {
         assertThatThrownBy(() -> parseTopology("{\"operator\": 7}"))

@@ -206,7 +206,14 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         GuarantorConfig settings = readSettings(GuarantorConfig.DEFAULTS, GuarantorConfig.class);
         var member = new GuarantorNode(environment, settings, directory, config.name(), readSigningKey(), store);
         new BondMonitor(environment, directory, readSigningKey().getPublicKey()).start();
-        return new OperatorNode(environment, readControllerConfig(), self, listCommitteeIds(), store, member);
+        return new OperatorNode(
+                environment,
+                readControllerConfig(),
+                self,
+                listCommitteeIds(),
+                directory.listLaneBoundaries(listCommitteeIds()),
+                store,
+                member);
     }
 
     private Node createGateway(ProductionEnvironment production, Environment environment) {

@@ -170,7 +170,9 @@ public final class NodeInitializer {
         }
         int shardCount =
                 Objects.requireNonNullElse(context.config().shardsPerCommittee(), DEFAULT_SHARDS_PER_COMMITTEE);
-        return ShardMap.createGenesis(nodes, context.listCommitteeIds(), shardCount);
+        List<Integer> committeeIds = context.listCommitteeIds();
+        return ShardMap.createGenesis(
+                nodes, committeeIds, shardCount, context.directory().listLaneBoundaries(committeeIds));
     }
 
     private static Identity createIdentity(NodeContext context) {

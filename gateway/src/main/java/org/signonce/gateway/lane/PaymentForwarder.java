@@ -252,7 +252,7 @@ public final class PaymentForwarder {
         private long nextCallMillis = Long.MIN_VALUE;
         private long lastReplyMillis;
 
-/** When the probe that no reply has followed becomes overdue. */
+        /** When the probe that no reply has followed becomes overdue. */
         private long probeDeadlineMillis = NO_PROBE;
 
         MemberQueue(Endpoint member) {

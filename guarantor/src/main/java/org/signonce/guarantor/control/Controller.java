@@ -44,6 +44,7 @@ public final class Controller {
     private final ShardMapStore store;
     private final Leadership leadership;
     private final List<Integer> committeeIds;
+    private final List<Long> laneBoundaries;
     private final AdminOperationRunner runner;
     private final Map<ShardId, Long> retryTimesMillis = new HashMap<>();
     private final Set<ShardId> closedShards = new HashSet<>();
@@ -58,13 +59,18 @@ public final class Controller {
     private long nextVoluntaryMillis = Long.MIN_VALUE;
     private long nextRebalanceMillis = Long.MIN_VALUE;
 
-    /** Creates a controller. {@code committeeIds} are the operator's committees, whose keys a split divides evenly. */
+    /**
+     * Creates a controller. {@code committeeIds} are the operator's committees, whose keys a split divides evenly. It lets no shard span
+     * one of the sorted {@code laneBoundaries}.
+     */
     public Controller(
             Environment environment,
             ControllerConfig config,
             ShardMapStore store,
             Leadership leadership,
-            List<Integer> committeeIds) {
+            List<Integer> committeeIds,
+            List<Long> laneBoundaries) {
+        this.laneBoundaries = List.copyOf(laneBoundaries);
         this.environment = environment;
         this.config = config;
         this.store = store;
@@ -129,7 +135,8 @@ public final class Controller {
     /** Describes the operator; the controller must be active. */
     public OperatorStatus describeOperator(String leader, List<String> voters) {
         ShardMap current = findActiveMap().orElseThrow();
-        Placement placement = new ShardPlanner(current, monitor, List.of(), config, committeeIds).getPlacement();
+        Placement placement =
+                new ShardPlanner(current, monitor, List.of(), config, committeeIds, laneBoundaries).getPlacement();
         List<OperatorStatus.Node> nodes = current.nodes().stream()
                 .map(node -> new OperatorStatus.Node(
                         node.nodeId(),
@@ -301,12 +308,19 @@ public final class Controller {
         ShardPlanner planner = createPlanner(current);
         if (startIfPresent(OperationKind.REPAIR, planner.planRequiredMove())
                 || monitor.getStableMillis() < config.rebalanceDelayMillis()
+                || startLaneAlignment(planner)
                 || startIfPresent(OperationKind.SPLIT, planner.planAutomaticSplit())) {
             return;
         }
         if (nowMillis >= nextRebalanceMillis) {
             startIfPresent(OperationKind.REBALANCE, planner.planBalancingMove());
         }
+    }
+
+    private boolean startLaneAlignment(ShardPlanner planner) {
+        Optional<ReconfigurationPlan> plan = planner.planLaneAlignment();
+        return plan.isPresent()
+                && startIfPresent(plan.get().parents().size() > 1 ? OperationKind.MERGE : OperationKind.SPLIT, plan);
     }
 
     private boolean startIfPresent(OperationKind kind, Optional<ReconfigurationPlan> plan) {
@@ -341,6 +355,6 @@ public final class Controller {
     private ShardPlanner createPlanner(ShardMap current) {
         List<ReconfigurationPlan> plans =
                 runner.listRunning().stream().map(Operation::getPlan).toList();
-        return new ShardPlanner(current, monitor, plans, config, committeeIds);
+        return new ShardPlanner(current, monitor, plans, config, committeeIds, laneBoundaries);
     }
 }

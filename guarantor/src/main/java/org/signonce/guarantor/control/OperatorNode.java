@@ -29,12 +29,13 @@ public final class OperatorNode implements Node {
             ControllerConfig config,
             NodeEntry self,
             List<Integer> committeeIds,
+            List<Long> laneBoundaries,
             RatisShardMapStore store,
             Node member) {
         this.environment = environment;
         this.member = member;
         this.store = store;
-        controller = new Controller(environment, config, store, store, committeeIds);
+        controller = new Controller(environment, config, store, store, committeeIds, laneBoundaries);
         adminService = new AdminService(controller, store, self, config.replicationFactor(), store::listVoterIds);
     }
 

@@ -16,6 +16,7 @@ final class ShardPlanner {
     private final ShardMap map;
     private final ControllerConfig config;
     private final List<Integer> committeeIds;
+    private final List<Long> laneBoundaries;
     private final Placement placement;
 
     ShardPlanner(
@@ -23,7 +24,9 @@ final class ShardPlanner {
             NodeMonitor monitor,
             List<ReconfigurationPlan> runningPlans,
             ControllerConfig config,
-            List<Integer> committeeIds) {
+            List<Integer> committeeIds,
+            List<Long> laneBoundaries) {
+        this.laneBoundaries = laneBoundaries;
         this.map = map;
         this.config = config;
         this.committeeIds = committeeIds;
@@ -89,6 +92,22 @@ final class ShardPlanner {
         return placement.findBalancingMove().map(this::createMove);
     }
 
+    /**
+     * Returns the next step towards a shard boundary at every lane boundary. If the split would leave a lane with two shards, as after
+     * the addition of a lane, those merge first.
+     */
+    Optional<ReconfigurationPlan> planLaneAlignment() {
+        return laneBoundaries.stream()
+                .filter(boundary -> getShard(boundary).range().start() != boundary)
+                .findFirst()
+                .map(boundary -> {
+                    long startKey = getShard(boundary).range().start();
+                    boolean startsLane = laneBoundaries.contains(startKey)
+                            || startKey <= PartitionKey.of(PartitionKey.getCommitteeId(boundary), 0);
+                    return startsLane ? planSplit(getShard(boundary), boundary) : planMerge(getShard(startKey - 1));
+                });
+    }
+
     Optional<ReconfigurationPlan> planAutomaticSplit() {
         if (map.shards().size() >= config.maxShardsPerNode() * map.nodes().size()) {
             return Optional.empty();
@@ -125,6 +144,11 @@ final class ShardPlanner {
         if (shard.range().end() == PartitionKey.LIMIT) {
             throw new IllegalArgumentException(
                     "shard %s is the last one; merge its predecessor".formatted(shard.range()));
+        }
+        if (laneBoundaries.contains(shard.range().end())) {
+            throw new IllegalArgumentException(
+                    "shard %s ends at the boundary of a lane, and a shard must not span two lanes"
+                            .formatted(shard.range()));
         }
         ShardConfiguration next = getShard(shard.range().end());
         var range = new KeyRange(shard.range().start(), next.range().end());

@@ -51,16 +51,31 @@ public record ShardMap(long version, List<NodeEntry> nodes, List<ShardConfigurat
         Arguments.requireInRange("last shard end", nextKey, PartitionKey.LIMIT, PartitionKey.LIMIT);
     }
 
-    /**
-     * Creates the map of an operator that has never voted. The keys of each of {@code committeeIds} are divided into
-     * {@code shardsPerCommittee} equal ranges; other keys belong to a neighboring range.
-     */
+    /** Creates the first map of an operator whose committees each lie within one lane. */
     public static ShardMap createGenesis(List<NodeEntry> nodes, List<Integer> committeeIds, int shardsPerCommittee) {
+        return createGenesis(nodes, committeeIds, shardsPerCommittee, List.of());
+    }
+
+    /**
+     * Creates the map of an operator that has never voted. The keys of each of {@code committeeIds} are divided at the sorted {@code
+     * laneBoundaries}, and each part into equally many equal ranges, so that the committee has at least {@code shardsPerCommittee}.
+     * Other keys belong to a neighboring range.
+     */
+    public static ShardMap createGenesis(
+            List<NodeEntry> nodes, List<Integer> committeeIds, int shardsPerCommittee, List<Long> laneBoundaries) {
         Arguments.requirePositive("shardsPerCommittee", shardsPerCommittee);
         TreeSet<Long> endKeys = new TreeSet<>();
         for (int committeeId : committeeIds) {
-            for (long index = 1; index <= shardsPerCommittee; index++) {
-                endKeys.add(PartitionKey.of(committeeId, PartitionKey.HASH_COUNT * index / shardsPerCommittee));
+            List<Long> partEndKeys = new ArrayList<>(laneBoundaries);
+            partEndKeys.removeIf(key -> PartitionKey.getCommitteeId(key) != committeeId);
+            partEndKeys.add(PartitionKey.of(committeeId, PartitionKey.HASH_COUNT));
+            int shardsPerPart = Math.ceilDiv(shardsPerCommittee, partEndKeys.size());
+            long partStartKey = PartitionKey.of(committeeId, 0);
+            for (long partEndKey : partEndKeys) {
+                for (long index = 1; index <= shardsPerPart; index++) {
+                    endKeys.add(partStartKey + (partEndKey - partStartKey) * index / shardsPerPart);
+                }
+                partStartKey = partEndKey;
             }
         }
         endKeys.pollLast();

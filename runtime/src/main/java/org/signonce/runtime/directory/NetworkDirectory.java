@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
@@ -211,6 +212,26 @@ public record NetworkDirectory(
     /** Returns the index of the watchtower group that receives the votes of {@code partitionKey}. */
     public int getWatchtowerGroupIndex(long partitionKey) {
         return getRangeIndex(partitionKey, watchtowerGroups.size());
+    }
+
+    /**
+     * Returns, in ascending order, the keys inside the key spaces of {@code committeeIds} at which a lane ends and the next starts. The
+     * lanes are the gateway groups of the acquirer that has the most. A boundary is rounded down, so it may be one key early.
+     */
+    public List<Long> listLaneBoundaries(List<Integer> committeeIds) {
+        long laneCount = listAcquirers().stream()
+                .mapToLong(acquirer -> gatewayGroups.stream()
+                        .filter(group ->
+                                group.members().getFirst().organization().equals(acquirer))
+                        .count())
+                .max()
+                .orElse(1);
+        return committeeIds.stream()
+                .sorted()
+                .flatMap(committeeId -> LongStream.range(1, laneCount)
+                        .filter(part -> (committeeId * laneCount + part) % committees.size() == 0)
+                        .mapToObj(part -> PartitionKey.of(committeeId, PartitionKey.HASH_COUNT * part / laneCount)))
+                .toList();
     }
 
     /** Returns which of {@code rangeCount} equal contiguous ranges holds {@code partitionKey}. */

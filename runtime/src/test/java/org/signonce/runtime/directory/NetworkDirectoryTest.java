@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.PartitionKey;
@@ -50,6 +52,24 @@ class NetworkDirectoryTest {
         assertThat(keys).map(directory::getGatewayGroupIndex).containsExactly(0, 0, 1, 1);
         assertThat(keys).map(directory::getGatewayMemberIndex).containsExactly(0, 2, 0, 2);
         assertThat(keys).map(directory::getWatchtowerGroupIndex).containsOnly(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "3, 3", "6, 6", "7, 9"})
+    void shouldListTheLaneBoundariesInsideCommittees(int groupCount, int expectedCount) {
+        var lanes = new NetworkDirectory(
+                directory.parameters(),
+                directory.organizations(),
+                directory.operators(),
+                directory.committees(),
+                directory.ledgerPartitions(),
+                Collections.nCopies(groupCount, directory.gatewayGroups().getFirst()),
+                directory.watchtowerGroups());
+
+        assertThat(lanes.listLaneBoundaries(List.of(5, 0, 1)))
+                .hasSize(expectedCount)
+                .isSorted()
+                .allMatch(key -> lanes.getGatewayGroupIndex(key - 1) + 1 == lanes.getGatewayGroupIndex(key + 1));
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.GuarantorNode;
 import org.signonce.guarantor.config.GuarantorConfig;
@@ -84,9 +85,11 @@ public final class SimulatedOperator {
     private final @Nullable ControllerConfig controllerConfig;
     private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
     private final Map<String, NodeProcess> processes = new HashMap<>();
+    private final Map<String, Controller> controllers = new LinkedHashMap<>();
     private final List<SettledRange> settledRanges = new ArrayList<>();
     private final Map<Long, List<Long>> closedNumbersByIdWord = new HashMap<>();
 
+    private List<Long> laneBoundaries = List.of();
     private int feedPageRanges = 8;
     private final Map<Long, IntervalSet> spentRangesByIdWord = new HashMap<>();
     private long falselySpentEnd = Long.MAX_VALUE;
@@ -137,6 +140,13 @@ public final class SimulatedOperator {
         return simulation.addMachine(new Endpoint(ORGANIZATION, host, PORT));
     }
 
+    /** Divides the committee into equal lanes. It applies to the processes that start later. */
+    public void setLaneCount(int laneCount) {
+        laneBoundaries = LongStream.range(1, laneCount)
+                .mapToObj(lane -> PartitionKey.HASH_COUNT * lane / laneCount)
+                .toList();
+    }
+
     public void startNode(String nodeId) {
         startNode(nodeId, getMachine(nodeId));
     }
@@ -150,7 +160,10 @@ public final class SimulatedOperator {
             node.start();
             processes.put(nodeId, new NodeProcess(environment, node, store));
             if (controllerConfig != null) {
-                new Controller(environment, controllerConfig, store, store, List.of(0)).start();
+                var controller =
+                        new Controller(environment, controllerConfig, store, store, List.of(0), laneBoundaries);
+                controllers.put(nodeId, controller);
+                controller.start();
             }
         });
     }
@@ -161,6 +174,14 @@ public final class SimulatedOperator {
         machine.replaceDisk(new SimulatedDisk());
         GuarantorNode.initialize(machine.boot().getStorage());
         machine.kill();
+    }
+
+    /** Requires that all nodes run, and that one leads. */
+    public Controller getActiveController() {
+        return controllers.values().stream()
+                .filter(controller -> controller.findActiveMap().isPresent())
+                .findFirst()
+                .orElseThrow();
     }
 
     public List<String> getNodeIds() {

@@ -66,7 +66,13 @@ final class OperatorHosts {
 
     private Node createNode(Environment environment, Endpoint endpoint) {
         SimulatedShardMap.Client store = shardMap.createClient(environment, endpoint.host());
-        Controller controller = new Controller(environment, ControllerConfig.DEFAULTS, store, store, committeeIds);
+        Controller controller = new Controller(
+                environment,
+                ControllerConfig.DEFAULTS,
+                store,
+                store,
+                committeeIds,
+                testbed.directory.listLaneBoundaries(committeeIds));
         controllers.put(endpoint, controller);
         environment.execute(controller::start);
         return new GuarantorNode(environment, CONFIG, testbed.directory, endpoint.host(), key, store);

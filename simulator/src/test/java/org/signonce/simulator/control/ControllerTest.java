@@ -1,6 +1,7 @@
 package org.signonce.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,11 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.guarantor.control.ControllerConfig;
+import org.signonce.guarantor.control.admin.OperationKind;
+import org.signonce.guarantor.control.admin.ShardRequest;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.Payment;
@@ -194,6 +201,78 @@ class ControllerTest {
                 .allSatisfy(nodeId -> assertThat(
                                 (Long) operator.getNode(nodeId).getStatus().get("lock_count"))
                         .isBetween(340L, 410L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 6", "6, 7", "6, 12", "4, 6", "3, 3"})
+    void givesEachLaneOneShardAndSpreadsThemWhileItVotes(int shardCount, int laneCount) {
+        startOperator(shardCount, 100, ControllerConfig.DEFAULTS);
+        operator.setLaneCount(laneCount);
+        for (String nodeId : operator.getNodeIds()) {
+            operator.getMachine(nodeId).kill();
+            operator.startNode(nodeId);
+            measureTimeUntilVoted();
+        }
+
+        for (int second = 0; second < 90; second++) {
+            assertThat(measureTimeUntilVoted()).isLessThan(FAILOVER_LIMIT);
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(listShards())
+                .map(shard -> shard.range().start())
+                .isEqualTo(LongStream.range(0, laneCount)
+                        .mapToObj(lane -> (lane << 32) / laneCount)
+                        .toList());
+        assertEvenPlacement();
+        nextOffset = 0;
+        List<VoteOutcome> outcomes = new ArrayList<>();
+        client.requestVotes(
+                operator.getOperatorKey(),
+                locks.stream()
+                        .map(lock -> operator.getPayments().createPayment(lock, 0, 200))
+                        .toList(),
+                FAILOVER_LIMIT,
+                outcomes::addAll);
+        simulation.runFor(FAILOVER_LIMIT);
+        assertThat(outcomes).hasSize(locks.size()).noneMatch(VoteOutcome.Voted.class::isInstance);
+    }
+
+    @Test
+    void refusesToMergeTheShardsOfTwoLanes() {
+        startOperator(2, 16, ControllerConfig.DEFAULTS);
+        operator.setLaneCount(2);
+        for (String nodeId : operator.getNodeIds()) {
+            operator.getMachine(nodeId).kill();
+            operator.startNode(nodeId);
+            measureTimeUntilVoted();
+        }
+        simulation.runFor(Duration.ofSeconds(30));
+        var request =
+                new ShardRequest(OperationKind.MERGE, 0, listShards().getFirst().epoch(), 0, List.of(), 0);
+
+        assertThatThrownBy(() -> operator.getActiveController().startOperation(request))
+                .hasMessageContaining("boundary of a lane");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6, 12})
+    void firstPlacementIsEven(int shardCount) {
+        startOperator(shardCount, 100, ControllerConfig.DEFAULTS);
+
+        assertEvenPlacement();
+    }
+
+    private void assertEvenPlacement() {
+        List<ShardConfiguration> shards = listShards();
+        for (String nodeId : operator.getNodeIds()) {
+            assertThat(shards)
+                    .filteredOn(shard -> shard.getNodeIds().getFirst().equals(nodeId))
+                    .hasSizeBetween(shards.size() / 4, Math.ceilDiv(shards.size(), 4));
+            assertThat(shards)
+                    .filteredOn(shard -> shard.getNodeIds().contains(nodeId))
+                    .hasSizeBetween(3 * shards.size() / 4, Math.ceilDiv(3 * shards.size(), 4));
+        }
     }
 
     @Test
