@@ -13,7 +13,7 @@ The [earlier fix](wallet-copy-repeats-transfer.md) gave up after 2 s of silence 
 The read alone still paid twice in one scenario: the original's transfer was accepted and not yet settled, so the ledger did not list it. Until the flag clears, a refresh therefore also asks the guarantors for
 the offset of every lock. A higher offset makes the wallet wait as a restored one does. `fund` with a request ID had the same hole, because it ignored a failed read of the fundings; it now fails too.
 
-**What remains.** The offsets are not required, or a dead committee would stop the transfers from all others until the fallback time. So a copy misses a transfer that is unsettled while the ledger answers
+**What remained,** until [the ledger registered transfers](ledger-registers-transfers.md). The offsets are not required, or a dead committee would stop the transfers from all others until the fallback time. So a copy misses a transfer that is unsettled while the ledger answers
 and that transfer's committee has no quorum, if it then pays from other coins. Two copies that are open at once learn nothing of each other during an outage.
 
 **Cost.** A process that starts during an outage of the ledger sends no transfer, and each `signonce wallet send` is such a process. Taps are unaffected. The first refresh makes one more call to each

@@ -35,6 +35,7 @@ import {
   type Payee,
   type ProvenLock,
   payeeCodec,
+  paymentIdCodec,
   provenLockCodec,
   type Spend,
   signedHeaderCodec,
@@ -96,7 +97,8 @@ export type Operation =
   | { kind: "reverse"; spend: Spend }
   | { kind: "registerReversalKey"; key: Hex }
   | { kind: "collectReturns"; committeeId: number; lockId: Hex }
-  | { kind: "moveReturns"; committeeId: number; payee: Payee; amount: bigint };
+  | { kind: "moveReturns"; committeeId: number; payee: Payee; amount: bigint }
+  | { kind: "registerTransfer"; spend: Spend; provenLock: ProvenLock };
 export type OperationBody = { signer: Hex; nonce: bigint; operation: Operation };
 export type SignedOperation = { body: OperationBody; signature: Hex };
 
@@ -124,6 +126,7 @@ const operationCodec = union<Operation>({
   registerReversalKey: [9, struct({ key: keyCodec })],
   collectReturns: [18, struct({ committeeId: committeeIdCodec, lockId: hashCodec })],
   moveReturns: [19, struct({ committeeId: committeeIdCodec, payee: payeeCodec, amount: amountCodec })],
+  registerTransfer: [39, struct({ spend: spendCodec, provenLock: provenLockCodec })],
 });
 const operationBodyCodec = prefixed(
   1,
@@ -296,6 +299,11 @@ const METHODS = {
     request: struct({ owner: keyCodec, start: positionCodec }),
     response: struct({ spends: list(spendCodec), next: positionCodec, hasMore: bool }),
   },
+  getRegisteredTransfer: {
+    id: 399,
+    request: struct({ owner: keyCodec, paymentId: paymentIdCodec }),
+    response: spendCodec,
+  },
   readFundings: {
     id: 359,
     request: movementQueryCodec,
@@ -333,6 +341,11 @@ export function computeOperationId(networkId: Hex, body: OperationBody): Hex {
   return computeHash(networkId, "ledger/operation", encode(operationBodyCodec, body));
 }
 
+function ignoreNotFound(error: unknown): undefined {
+  if (error instanceof CallError && error.code === "NOT_FOUND") return undefined;
+  throw error;
+}
+
 function validateKeys(operation: Operation): Operation {
   switch (operation.kind) {
     case "issue":
@@ -353,6 +366,7 @@ function validateKeys(operation: Operation): Operation {
     case "reverse":
     case "collectReturns":
     case "moveReturns":
+    case "registerTransfer":
       return operation;
   }
 }
@@ -396,10 +410,11 @@ export class Ledger {
   }
 
   /** Returns the decision of a verified receipt. */
-  async submitOperation(signedOperation: SignedOperation): Promise<Decision> {
+  async submitOperation(signedOperation: SignedOperation, timeoutMillis?: number): Promise<Decision> {
     const { networkId } = this.#network;
     const submission = encode(list(signedOperationCodec), [signedOperation]);
-    const receipt = await this.#call(this.#routeOperation(signedOperation.body), METHODS.submitOperations, submission);
+    const partition = this.#routeOperation(signedOperation.body);
+    const receipt = await this.#call(partition, METHODS.submitOperations, submission, 0, timeoutMillis);
     const submissionHash = computeHash(networkId, "ledger/submission", submission);
     const decisions = encode(list(decisionCodec), receipt.decisions);
     this.#requireSignature(computeHash(networkId, "ledger/receipt", submissionHash, decisions), receipt.signature);
@@ -469,13 +484,14 @@ export class Ledger {
   }
 
   /** Returns `undefined` if the lock does not exist yet. */
-  async getLock(terms: LockTerms, lockId: Hex): Promise<LockStatus | undefined> {
-    try {
-      return await this.#call(this.#network.getOwnerPartition(terms), METHODS.getLock, lockId);
-    } catch (error) {
-      if (error instanceof CallError && error.code === "NOT_FOUND") return undefined;
-      throw error;
-    }
+  getLock(terms: LockTerms, lockId: Hex): Promise<LockStatus | undefined> {
+    return this.#call(this.#network.getOwnerPartition(terms), METHODS.getLock, lockId).catch(ignoreNotFound);
+  }
+
+  /** Returns the first transfer that was registered with this owner and payment ID, or `undefined`. */
+  getRegisteredTransfer({ owner, paymentId }: Pick<Spend, "owner" | "paymentId">): Promise<Spend | undefined> {
+    const partition = this.#network.getAccountPartition(owner);
+    return this.#call(partition, METHODS.getRegisteredTransfer, { owner, paymentId }).catch(ignoreNotFound);
   }
 
   /** Returns the live locks. A lock may appear twice if another one closes between two pages. */

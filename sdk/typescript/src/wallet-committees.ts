@@ -88,34 +88,44 @@ export class Committees {
   async fetchOffsets(
     committee: Committee,
     owner: Hex,
-    lockIds: readonly Hex[],
+    locks: readonly { lockId: Hex; nextOffset: bigint }[],
     isRestored: (lockId: Hex) => boolean,
   ): Promise<(bigint | undefined)[]> {
     const { id: committeeId, threshold, operators } = committee;
     const maxRank = Math.min(Math.max(2, 2 * threshold - operators.length), operators.length - threshold + 1);
-    const fetchChunk = async (chunk: readonly Hex[]) => {
-      const results = await this.#askMembers(committee, GRACE_PERIOD_MILLIS, (operator) =>
-        this.guarantors.getOffsets(operator, { committeeId, owner }, chunk),
+    const fetchChunk = async (chunk: typeof locks) => {
+      const lockIds = chunk.map(({ lockId }) => lockId);
+      // If k members have no record above the wallet's offsets, no spend there is certified, so no slow member matters.
+      const isKnown = (report: readonly bigint[] = []) =>
+        report.every((offset, index) => offset <= (chunk[index]?.nextOffset ?? 0n));
+      const results = await this.#askMembers(
+        committee,
+        (operator) => this.guarantors.getOffsets(operator, { committeeId, owner }, lockIds),
+        (reports) => (reports.every(isKnown) ? 0 : GRACE_PERIOD_MILLIS),
       );
       const reports = results.filter((offsets) => offsets !== undefined);
-      return chunk.map((lockId, index) => {
+      return lockIds.map((lockId, index) => {
         const offsets = reports.map((report) => report[index] as bigint).sort((a, b) => Number(b - a));
         const rank = isRestored(lockId) ? Math.min(maxRank, offsets.length - (operators.length - threshold)) : maxRank;
         return offsets.length >= threshold ? offsets[rank - 1] : undefined;
       });
     };
-    return (await Promise.all(splitIntoChunks(lockIds, MAX_QUERY_LOCKS).map(fetchChunk))).flat();
+    return (await Promise.all(splitIntoChunks(locks, MAX_QUERY_LOCKS).map(fetchChunk))).flat();
   }
 
   async #checkQuorum(committee: Committee, owner: Hex): Promise<boolean> {
-    const results = await this.#askMembers(committee, 0, (operator) =>
+    const results = await this.#askMembers(committee, (operator) =>
       this.guarantors.getOffsets(operator, { committeeId: committee.id, owner }, []),
     );
     return results.filter((result) => result !== undefined).length >= committee.threshold;
   }
 
-  /** Resolves when every member has answered or failed, or `gracePeriodMillis` after k have answered. */
-  async #askMembers<R>(committee: Committee, gracePeriodMillis: number, ask: (operator: Hex) => Promise<R>) {
+  /** Resolves when every member has answered or failed, or a grace period after k have answered. */
+  async #askMembers<R>(
+    committee: Committee,
+    ask: (operator: Hex) => Promise<R>,
+    getGraceMillis = (_: readonly (R | undefined)[]) => 0,
+  ) {
     const operators = committee.operators.filter((operator) => !this.#convicted.has(operator));
     const results: (R | undefined)[] = operators.map(() => undefined);
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -124,7 +134,7 @@ export class Committees {
       const askMember = async (operator: Hex, index: number) => {
         try {
           results[index] = await ask(operator);
-          if (++answerCount === committee.threshold) timer = setTimeout(resolve, gracePeriodMillis);
+          if (++answerCount === committee.threshold) timer = setTimeout(resolve, getGraceMillis(results));
         } catch (error) {
           if (!(error instanceof CallError)) throw error;
         }

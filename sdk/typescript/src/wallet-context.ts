@@ -143,6 +143,13 @@ export class WalletContext {
     return committees;
   }
 
+  /** Returns the registry that was read last, or the committees of the network file. */
+  getStoredCommittees(): Committees {
+    const { committees } = this.network;
+    const initial = { committees, retiredIds: [], operators: [], convictions: [], migrations: [] };
+    return this.#applyRegistry(this.state.registries.entries.get(REGISTRY_KEY) ?? initial);
+  }
+
   #applyRegistry(registry: Registry): Committees {
     this.#guarantors.updateOperators(
       registry.operators.map((operator) => ({

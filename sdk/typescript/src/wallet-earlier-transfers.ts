@@ -10,21 +10,15 @@ import { hasUntrackedCoins } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
 import { EarlierFundings } from "./wallet-earlier-fundings.js";
 import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
-import { getMaximum, getMinimum, paysOwner, type WalletState } from "./wallet-state.js";
+import { recoverOffsets } from "./wallet-offsets.js";
+import { getMaximum, getMinimum, paysOwner, TRANSFER_SCAN_KEY } from "./wallet-state.js";
 
 const TRANSFER_PREFIX = "earlier-transfer/";
-const SCAN_KEY = "transfers";
 const NONCE_DIGITS = 32;
 const READ_TIMEOUT_MILLIS = 2_000;
 /** Covers the default release delay and a release. */
 const SETTLEMENT_TIMEOUT_MILLIS = 15_000;
 const transferCodec = prefixed(1, spendCodec);
-
-/** Call this on finding coins that another store of the key has signed, which may have paid any request. */
-export function recordForeignOffset(state: WalletState): Change[] {
-  state.foreignOffsetCount++;
-  return state.pendingScans.update(SCAN_KEY, true);
-}
 
 function createIncompleteError(): CallError {
   return new CallError(
@@ -49,6 +43,7 @@ function explainFailure(error: unknown): never {
 export class EarlierTransfers {
   readonly #nextPositionByPartition = new Map<Endpoint, Position>();
   #runningRead: Promise<boolean> | undefined;
+  #runningCheck: Promise<void> | undefined;
   #readTimeout = Promise.resolve();
 
   readonly fundings: EarlierFundings;
@@ -66,7 +61,7 @@ export class EarlierTransfers {
   }
 
   get #hasPendingScan(): boolean {
-    return this.context.state.pendingScans.entries.get(SCAN_KEY) ?? false;
+    return this.context.state.pendingScans.entries.get(TRANSFER_SCAN_KEY) ?? false;
   }
 
   /** `isKeyNew` has an effect only on an empty store. One of an earlier version knows the transfers up to its last synchronization. */
@@ -74,12 +69,12 @@ export class EarlierTransfers {
     const { network, state } = this.context;
     if (state.transferHeights.entries.size > 0) return;
     const isEmpty = [state.pendingScans, state.scans, state.locks].every(({ entries }) => entries.size === 0);
-    const changes = isEmpty ? [state.pendingScans.set(SCAN_KEY, !isKeyNew)] : [];
+    const changes = isEmpty ? [state.pendingScans.set(TRANSFER_SCAN_KEY, !isKeyNew)] : [];
     if (isEmpty && isKeyNew) state.mayBeOlderCopy = false;
     const height = this.#hasPendingScan
       ? 1n
       : (state.clock.timeMillis - network.genesisTimeMillis) / network.batchIntervalMillis;
-    await state.write([...changes, state.transferHeights.set(SCAN_KEY, getMaximum(1n, height))]);
+    await state.write([...changes, state.transferHeights.set(TRANSFER_SCAN_KEY, getMaximum(1n, height))]);
   }
 
   /** A transfer with this nonce is the record of its own request. The signature keeps others from guessing `requestKey`. */
@@ -99,7 +94,7 @@ export class EarlierTransfers {
   async findTransfer(nonce: Hex, synchronize: () => Promise<unknown>): Promise<Spend | undefined> {
     const deadline = new Deadline(SETTLEMENT_TIMEOUT_MILLIS);
     // Another store of the key may have paid unnoticed, as the original of a restored copy. A transfer does not depend on the ledger.
-    if (!this.isIncomplete) await this.#awaitPages(this.#shareRead(false));
+    if (!this.isIncomplete) await Promise.all([this.#awaitPages(this.#shareRead(false)), this.#checkOffsets()]);
     for (let attemptIndex = 0; ; attemptIndex++) {
       const isComplete =
         !this.isIncomplete ||
@@ -133,6 +128,14 @@ export class EarlierTransfers {
     if (this.isIncomplete) await Promise.race([this.#shareRead(true).catch(() => {}), this.#readTimeout]);
   }
 
+  /** Finds coins that another store of the key has spent without the ledger. Concurrent calls share one query. */
+  #checkOffsets(): Promise<void> {
+    this.#runningCheck ??= recoverOffsets(this.context, this.context.getStoredCommittees(), () => true).finally(() => {
+      this.#runningCheck = undefined;
+    });
+    return this.#runningCheck;
+  }
+
   /** Never rejects. Each page restarts the timeout. */
   async #awaitPages(read: Promise<boolean>): Promise<void> {
     const finished = read.catch(() => {}).then(() => true);
@@ -163,15 +166,15 @@ export class EarlierTransfers {
     const height = partitions.map((partition) => this.#getNextPosition(partition).height).reduce(getMinimum);
 
     await state.write([
-      ...(isLastRead ? [state.pendingScans.set(SCAN_KEY, false)] : []),
-      ...state.transferHeights.update(SCAN_KEY, height),
+      ...(isLastRead ? [state.pendingScans.set(TRANSFER_SCAN_KEY, false)] : []),
+      ...state.transferHeights.update(TRANSFER_SCAN_KEY, height),
     ]);
     if (followsRefresh) state.mayBeOlderCopy = false;
     return !this.isIncomplete;
   }
 
   #getNextPosition(partition: Endpoint): Position {
-    const height = this.context.state.transferHeights.entries.get(SCAN_KEY) ?? 1n;
+    const height = this.context.state.transferHeights.entries.get(TRANSFER_SCAN_KEY) ?? 1n;
     return this.#nextPositionByPartition.get(partition) ?? { height, blockIndex: 0, eventIndex: 0 };
   }
 
@@ -183,7 +186,7 @@ export class EarlierTransfers {
     return [
       ...this.#recordForeignSpend(spend),
       { key: TRANSFER_PREFIX + spend.paymentId.nonce, value: encode(transferCodec, spend) },
-      ...state.pendingScans.update(SCAN_KEY, true),
+      ...state.pendingScans.update(TRANSFER_SCAN_KEY, true),
     ];
   }
 

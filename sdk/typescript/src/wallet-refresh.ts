@@ -15,8 +15,8 @@ import { sumUnspentCoins } from "./wallet-balance.js";
 import { computeRecoveryDelayMillis } from "./wallet-clock.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
-import { recordForeignOffset } from "./wallet-earlier-transfers.js";
 import { WalletError } from "./wallet-error.js";
+import { recoverOffsets } from "./wallet-offsets.js";
 import { recordFailure } from "./wallet-refunds.js";
 import { expireRequests } from "./wallet-requests.js";
 import {
@@ -133,7 +133,12 @@ export class Refresh {
       }),
     ];
     await state.write(changes);
-    await this.#resynchronizeOffsets(statuses);
+    await recoverOffsets(
+      this.context,
+      this.committees,
+      (lockId) => state.mayBeOlderCopy || this.#suspectLockIds.has(lockId),
+      new Map(statuses.map(({ lock, proof }) => [computeLockId(this.network.networkId, lock), proof])),
+    );
     await state.write([...state.locks.entries].flatMap(([id, { nextOffset }]) => this.#observeOffset(id, nextOffset)));
     for (const key of state.releaseTimers.keys()) {
       if (!state.payments.entries.has(key) && !state.locks.entries.has(key)) state.releaseTimers.delete(key);
@@ -240,7 +245,7 @@ export class Refresh {
     const { locks, progress, restoredLocks } = this.state;
     const lockId = computeLockId(this.network.networkId, lock);
     const knownOffset = locks.entries.get(lockId)?.nextOffset ?? 0n;
-    const scanChanges = knownOffset < getMaximum(spentEnd, spentAmount) ? recordForeignOffset(this.state) : [];
+    const scanChanges = knownOffset < getMaximum(spentEnd, spentAmount) ? this.state.recordForeignOffset() : [];
     if (lockState === "fully_spent" || lockState === "reclaimed")
       return [
         ...scanChanges,
@@ -346,31 +351,6 @@ export class Refresh {
         ([, { state, signedAtMillis }]) => state === "resolved" && signedAtMillis < clock.timeMillis - RETENTION_MILLIS,
       )
       .map(([key]) => payments.delete(key));
-  }
-
-  async #resynchronizeOffsets(statuses: readonly LockStatus[]): Promise<void> {
-    const { locks, restoredLocks } = this.state;
-    const isRestored = (lockId: Hex) => restoredLocks.entries.has(lockId);
-    const proofsById = new Map(statuses.map(({ lock, proof }) => [computeLockId(this.network.networkId, lock), proof]));
-    for (const committee of this.committees.registry.committees) {
-      const lockIds = [...locks.entries].flatMap(([lockId, { lock, nextOffset }]) => {
-        const isSuspect = this.state.mayBeOlderCopy || this.#suspectLockIds.has(lockId);
-        const isUnknown = isRestored(lockId) || (isSuspect && nextOffset < lock.amount);
-        return isUnknown && lock.terms.committeeId === committee.id ? lockId : [];
-      });
-      const offsets = await this.committees.fetchOffsets(committee, this.owner, lockIds, isRestored);
-      const changes = lockIds.flatMap((lockId, index) => {
-        const [record, offset] = [locks.entries.get(lockId), offsets[index]];
-        if (record === undefined || offset === undefined) return [];
-        const nextOffset = getMaximum(record.nextOffset, getMinimum(offset, record.lock.amount));
-        const update = [
-          ...(nextOffset > record.nextOffset ? recordForeignOffset(this.state) : []),
-          ...locks.update(lockId, { ...record, proof: record.proof ?? proofsById.get(lockId), nextOffset }),
-        ];
-        return isRestored(lockId) ? [...update, restoredLocks.delete(lockId)] : update;
-      });
-      await this.state.write(changes);
-    }
   }
 
   #observeOffset(lockId: Hex, nextOffset: bigint): Change[] {

@@ -44,6 +44,7 @@ import { Table } from "./table.js";
 import { LedgerClock } from "./wallet-clock.js";
 import { History } from "./wallet-history.js";
 
+export const TRANSFER_SCAN_KEY = "transfers";
 const SUMMARY_KEY = "account";
 /** Version 0.2.0 stored two more reasons. */
 const WAITING_REASONS = ["no_quorum", "held_by_operators", "held_by_operators", "held_by_operators"] as const;
@@ -235,6 +236,12 @@ export class WalletState {
       ...offsetChanges,
       payments.set(recordKey, { payment, signedAtMillis: this.clock.estimateSigningTimeMillis(), state }),
     ];
+  }
+
+  /** Call this on finding coins that another store of the key has signed, which may have paid any request. */
+  recordForeignOffset(): Change[] {
+    this.foreignOffsetCount++;
+    return this.pendingScans.update(TRANSFER_SCAN_KEY, true);
   }
 
   requestRefundScan(): Change[] {

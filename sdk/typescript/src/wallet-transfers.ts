@@ -7,6 +7,7 @@ import {
   computeSpendId,
   type LockTerms,
   type Payment,
+  type ProvenLock,
   type Spend,
   sumAmounts,
 } from "./objects.js";
@@ -19,15 +20,17 @@ import { verifyCertificate } from "./verifier.js";
 import type { Certificate } from "./votes.js";
 import { isConsumed } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
-import { type EarlierTransfers, recordForeignOffset } from "./wallet-earlier-transfers.js";
+import type { EarlierTransfers } from "./wallet-earlier-transfers.js";
 import { WalletError } from "./wallet-error.js";
+import { observeOffset } from "./wallet-offsets.js";
 import { reachesPayee } from "./wallet-refresh.js";
 import { createRequestKey, createReuseError, markAnswered, type RequestOptions } from "./wallet-requests.js";
 import type { Selection } from "./wallet-selection.js";
 import type { SpendSigner } from "./wallet-spends.js";
-import { getPayeeKey, getSpend } from "./wallet-state.js";
+import { getPayeeKey, getSpend, paysOwner } from "./wallet-state.js";
 
 const TRANSFER_TIMEOUT_MILLIS = 10_000;
+const REGISTRATION_TIMEOUT_MILLIS = 2_000;
 
 export type TransferOutcome = { spendId: Hex } & ({ kind: "accepted" } | { kind: "pending" } | Refused);
 
@@ -143,8 +146,10 @@ export class TransferSender {
       await this.synchronize();
       const wasConsumed = isConsumed(state, spend);
       if (reachesPayee(await ledger.getSpendStatus(spend))) return { spendId, kind: "accepted" };
-      if (wasConsumed) {
-        // The spend that took the coins may be of the same request, signed by another store of the key.
+      // Another store of the key may have a spend of the same request: the registered one, or one that it sent without the ledger.
+      const registered = await this.#readRegisteredTransfer(spend);
+      paid = registered.paid;
+      if (paid === undefined && wasConsumed && !registered.maySettle) {
         paid = await this.earlier.fetchTransfer(spend.paymentId.nonce);
         if (paid === undefined) return { spendId, kind: "refused", code };
       }
@@ -160,17 +165,58 @@ export class TransferSender {
     return { spendId: paidId, kind: "accepted" };
   }
 
-  async #submitTransfer(recordKey: string, payment: Payment): Promise<TransferOutcome> {
-    const { gateways, network, state } = this.context;
+  /** Ignores `spend` itself. The store of the registered transfer may be lost, so this wallet has its coins released if they stay unsettled. */
+  async #readRegisteredTransfer(spend: Spend): Promise<{ paid?: Spend; maySettle: boolean }> {
+    const { ledger, network, state } = this.context;
+    const registered = (await ledger.getRegisteredTransfer(spend)) ?? spend;
+    if (computeSpendId(network.networkId, registered) === computeSpendId(network.networkId, spend)) {
+      return { maySettle: false };
+    }
+    await this.synchronize();
+    const maySettle = !isConsumed(state, registered);
+    if (reachesPayee(await ledger.getSpendStatus(registered))) return { paid: registered, maySettle: false };
+    await state.write(
+      registered.inputs.flatMap(({ lockId, offset, amount }) => observeOffset(state, lockId, offset + amount)),
+    );
+    return { maySettle };
+  }
+
+  /** Lets the ledger decide which spend pays a request, among those that any stores of the key have created for it. */
+  async #registerTransfer({ signedSpend: { spend }, locks }: Payment) {
+    const { context } = this;
+    const provenLock = locks[0] as ProvenLock;
+    const operation = await context.signOperation({ kind: "registerTransfer", spend, provenLock }, 0n);
+    try {
+      return (await context.ledger.submitOperation(operation, REGISTRATION_TIMEOUT_MILLIS)).outcome;
+    } catch (error) {
+      if (error instanceof CallError) return undefined;
+      throw error;
+    }
+  }
+
+  /** A transfer does not depend on the ledger. One that the wallet has given up does, because it may have lost its registration. */
+  async #registerAndSubmit(recordKey: string, payment: Payment) {
+    const { gateways, state } = this.context;
     const { spend } = payment.signedSpend;
+    const registration = paysOwner(spend) ? "applied" : await this.#registerTransfer(payment);
+    if (registration === "already_registered") return { kind: "refused", code: "conflict" } as const;
+    if (registration !== "applied" && state.payments.entries.get(recordKey)?.state !== "transfer") {
+      return { kind: "pending" } as const;
+    }
     const expectedAmount = sumAmounts(spend.inputs);
     const request = { credential: undefined, payment, expectedAmount, extraVotes: 0, includeCertificate: true };
-    const outcome = await gateways.submitPayment(request, new Deadline(TRANSFER_TIMEOUT_MILLIS));
+    return gateways.submitPayment(request, new Deadline(TRANSFER_TIMEOUT_MILLIS));
+  }
+
+  async #submitTransfer(recordKey: string, payment: Payment): Promise<TransferOutcome> {
+    const { network, state } = this.context;
+    const { spend } = payment.signedSpend;
+    const outcome = await this.#registerAndSubmit(recordKey, payment);
     const spendId = computeSpendId(network.networkId, spend);
     if (outcome.kind === "refused" && !isRetryable(outcome.code)) {
       await state.write([
         ...state.abandonTransfer(recordKey),
-        ...(outcome.code === "conflict" ? recordForeignOffset(state) : []),
+        ...(outcome.code === "conflict" ? state.recordForeignOffset() : []),
       ]);
       return { spendId, ...outcome };
     }

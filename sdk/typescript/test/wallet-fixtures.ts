@@ -36,6 +36,7 @@ export const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
 export const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
 export const [GET_STATUS, GET_MOVEMENTS] = [311, 329];
 export const GET_ANNOUNCEMENTS = 12;
+const GET_REGISTERED_TRANSFER = 399;
 export const [PROVE_LOCKS, READ_TRANSFERS, READ_FUNDINGS] = [347, 358, 359];
 const FIRST_OPERATOR_PORT = 100;
 const { networkId } = ANCHORS;
@@ -127,6 +128,7 @@ function createCertificate({ signedSpend }: Payment): Certificate {
 
 class MockOperator {
   readonly records: { lockId: Hex; start: bigint; end: bigint; spendId: Hex }[] = [];
+  readonly releasedRanges: Input[] = [];
   isDown = false;
 
   findRecords({ lockId, offset, amount }: Input) {
@@ -138,6 +140,11 @@ class MockOperator {
   vote(spend: Spend): boolean {
     const spendId = computeSpendId(networkId, spend);
     const records = spend.inputs.flatMap((input) => this.findRecords(input));
+    const isReleased = ({ lockId, offset, amount }: Input) =>
+      this.releasedRanges.some(
+        (range) => range.lockId === lockId && range.offset < offset + amount && offset < range.offset + range.amount,
+      );
+    if (records.length === 0 && spend.inputs.some(isReleased)) return false;
     if (this.isDown || records.some((record) => record.spendId !== spendId)) return false;
     for (const { lockId, offset, amount } of records.length === 0 ? spend.inputs : []) {
       this.records.push({ lockId, start: offset, end: offset + amount, spendId });
@@ -173,12 +180,14 @@ export class MockNetwork extends MockTransport {
   readonly voidedIds = new Set<Hex>();
   readonly #decisions = new Map<Hex, Decision>();
   readonly #transfers: Spend[] = [];
+  readonly #registeredTransfersByNonce = new Map<Hex, Spend>();
   #height = 0n;
   #accountBalance = 0n;
   #creditInTransit = 0n;
 
   migrationEndKeyHash = 1n << 32n;
   movementCount = 0n;
+  hidesOffsets = false;
 
   constructor() {
     super({});
@@ -222,6 +231,8 @@ export class MockNetwork extends MockTransport {
         const spends = this.#transfers.slice(start.eventIndex, start.eventIndex + 1);
         return { spends, next: { ...start, eventIndex: start.eventIndex + spends.length }, hasMore: spends.length > 0 };
       },
+      [GET_REGISTERED_TRANSFER]: ({ paymentId: { nonce } }: Spend) =>
+        this.#registeredTransfersByNonce.get(nonce) ?? Promise.reject(new CallError("NOT_FOUND", nonce)),
       [READ_FUNDINGS]: () => ({ fundings: [], nextMaxIndex: 0n }),
       [GET_ANNOUNCEMENTS]: () => [],
       [GET_ACCOUNT]: () => ({ balance: this.#accountBalance, refundDebt: 0n }),
@@ -244,6 +255,7 @@ export class MockNetwork extends MockTransport {
   override async call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q): Promise<R> {
     const operator = this.operators[endpoint.port - FIRST_OPERATOR_PORT];
     if (operator === undefined) return super.call(endpoint, method, request);
+    if (this.hidesOffsets && method.id === GET_OFFSETS) throw new CallError("FORBIDDEN", "the mock hides the offsets");
     const response = operator.answer(endpoint.port, method.id, request as never);
     return decode(method.response, encode(method.response, response as R));
   }
@@ -280,6 +292,7 @@ export class MockNetwork extends MockTransport {
     const heldIds = members.flatMap((member) => member.findRecords(range).map(({ spendId }) => spendId));
     const countDenials = (spendId: Hex) => members.length - heldIds.filter((id) => id === spendId).length;
     if (heldIds.some((spendId) => !this.voidedIds.has(spendId) && countDenials(spendId) < 5)) return "held";
+    for (const member of members) member.releasedRanges.push(range);
     this.#consumeRanges([range]);
     this.#creditInTransit += amount;
     return "consumed";
@@ -287,9 +300,18 @@ export class MockNetwork extends MockTransport {
 
   #runOperation(submission: Uint8Array) {
     const { operation } = decode(signedOperationCodec, submission.subarray(1)).body;
+    if (operation.kind === "registerTransfer" && !this.#registerTransfer(operation.spend)) {
+      return createReceipt(submission, "already_registered", 43);
+    }
     if (operation.kind !== "reverse") return createReceipt(submission, "applied", 1);
     this.voidedIds.add(computeSpendId(networkId, operation.spend));
     return createReceipt(submission, "voided", 7);
+  }
+
+  #registerTransfer(spend: Spend): boolean {
+    const first = this.#registeredTransfersByNonce.get(spend.paymentId.nonce) ?? spend;
+    this.#registeredTransfersByNonce.set(spend.paymentId.nonce, first);
+    return computeSpendId(networkId, first) === computeSpendId(networkId, spend);
   }
 
   /** Publishes evidence that each of these operators has voted for two spends of one coin. */

@@ -73,7 +73,7 @@ test("a send without a request ID is refused and signs nothing", async (context)
 const ORDER = [ANCHORS.ledgerKey, 400n, { requestId: "order-1" }] as const;
 const BATCHES_PER_HOUR = 3_600n;
 
-test("request IDs last 24 h from their result, however old the last synchronization was, and then expire", async (context) => {
+test("request IDs last 24 h from their result, however old the last synchronization was, and a transfer's then lasts on the ledger", async (context) => {
   const { wallet, transport, openAfterCrash } = await createWallet(context, 1_000n);
   transport.startGateways();
   transport.sealBatches(100n * BATCHES_PER_HOUR);
@@ -89,7 +89,8 @@ test("request IDs last 24 h from their result, however old the last synchronizat
     transport.sealBatches(hourCount * BATCHES_PER_HOUR);
     await restarted.synchronize();
   }
-  assert.notDeepEqual(await restarted.send(...ORDER), results[0]);
+  assert.deepEqual(await restarted.send(...ORDER), results[0]);
+  assert.notDeepEqual(await restarted.fund(500n, { requestId: "top-up" }), results[1]);
 });
 
 test("a funding that the store has failed to write is never submitted", async (context) => {
@@ -251,14 +252,18 @@ for (const amount of [400n, 1_000n]) {
       // This copy has been open beside the original, so only the conflict shows it the transfer.
       if (mode === "stale without the index") await copy.synchronize();
       const request = [ANCHORS.ledgerKey, amount, { requestId: "order-1" }] as const;
+      const workingHandlers = { ...transport.handlers };
+      // The original's transfer is not registered.
+      transport.handlers[SUBMIT_OPERATIONS] = () => Promise.reject(new CallError("FORBIDDEN", "the mock fails"));
       const outcome = await wallet.send(...request);
+      Object.assign(transport.handlers, workingHandlers);
       // The copy's transfer has a later fallback time, and so is another spend.
       transport.sealBatches(3n);
-      const workingHandlers = { ...transport.handlers };
       if (mode.endsWith("index")) {
         transport.handlers[READ_TRANSFERS] = () => Promise.reject(new CallError("FORBIDDEN", "the mock fails"));
       }
       if (mode.startsWith("synchronized")) await copy.synchronize();
+      if (mode === "stale without the index") transport.hidesOffsets = true;
 
       if (mode === "synchronized without the index") await assert.rejects(copy.send(...request), { name: "CallError" });
       if (mode === "stale without the index") assert.equal((await copy.send(...request)).kind, "pending");
@@ -297,6 +302,7 @@ test("an older copy whose transfer got a conflict sends nothing until it has rea
   const outcome = await wallet.send(...ORDER);
   const workingHandlers = { ...transport.handlers };
   transport.handlers[READ_TRANSFERS] = () => Promise.reject(new CallError("FORBIDDEN", "the mock fails"));
+  transport.hidesOffsets = true;
 
   assert.equal((await copy.send(ORDER[0], ORDER[1], { requestId: "order-2" })).kind, "pending");
   await assert.rejects(copy.send(...ORDER), { name: "CallError" });

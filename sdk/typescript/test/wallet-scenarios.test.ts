@@ -7,43 +7,59 @@ import { CallError, type Endpoint, type Method } from "../src/transport.js";
 import { Wallet } from "../src/wallet.js";
 import { WalletError } from "../src/wallet-error.js";
 import { createDirectory } from "./fixtures.js";
-import { createInvoice, createLockStatus, MockNetwork, NETWORK, READ_TRANSFERS } from "./wallet-fixtures.js";
+import {
+  createInvoice,
+  createLockStatus,
+  GET_OFFSETS,
+  MockNetwork,
+  NETWORK,
+  READ_TRANSFERS,
+  SUBMIT_PAYMENTS,
+} from "./wallet-fixtures.js";
 
-type Service = "ledger" | "payment_index" | "settlement";
+type Service = "ledger" | "payment_index" | "settlement" | "offsets" | "gateways";
 type Step = {
   do: string;
   wallet: string;
+  wallets: string[];
   amount: number;
   request_id: string;
   expected: string;
   service: Service;
+  known_issue?: string;
 };
 type Scenario = { name: string; locks: number[]; steps: Step[] };
 
 const LEDGER_PORT = 1;
+const METHOD_IDS_BY_SERVICE: Partial<Record<Service, number>> = {
+  payment_index: READ_TRANSFERS,
+  offsets: GET_OFFSETS,
+  gateways: SUBMIT_PAYMENTS,
+};
 
 class InterruptibleNetwork extends MockNetwork {
-  stoppedService: Service | undefined;
+  readonly stoppedServices = new Set<Service>();
   readonly #unsettledPayments: Payment[] = [];
 
   override async call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q): Promise<R> {
-    const isStopped =
-      this.stoppedService === "ledger"
-        ? endpoint.port === LEDGER_PORT
-        : this.stoppedService === "payment_index" && method.id === READ_TRANSFERS;
-    if (isStopped) throw new CallError("UNAVAILABLE", `the mock has stopped service=${this.stoppedService}`);
+    const servesCall = (service: Service) =>
+      service === "ledger" ? endpoint.port === LEDGER_PORT : method.id === METHOD_IDS_BY_SERVICE[service];
+    const service = [...this.stoppedServices].find(servesCall);
+    // The client would repeat a retryable failure of a gateway or an operator for seconds.
+    const code = service === "gateways" || service === "offsets" ? "FORBIDDEN" : "UNAVAILABLE";
+    if (service !== undefined) throw new CallError(code, `the mock has stopped service=${service}`);
     return super.call(endpoint, method, request);
   }
 
   override submit(payment: Payment): boolean {
-    if (this.stoppedService === undefined || this.stoppedService === "payment_index") return super.submit(payment);
+    if (!this.stoppedServices.has("ledger") && !this.stoppedServices.has("settlement")) return super.submit(payment);
     const isCertified = this.certify(payment);
     if (isCertified) this.#unsettledPayments.push(payment);
     return isCertified;
   }
 
   resumeServices(): void {
-    this.stoppedService = undefined;
+    this.stoppedServices.clear();
     for (const payment of this.#unsettledPayments.splice(0)) this.submit(payment);
     this.sealBatches(3n);
   }
@@ -64,7 +80,10 @@ class ScenarioRun {
     this.#transport.startGateways();
     this.#transport.statuses.push(...locks.map((amount) => createLockStatus(wallet.publicKey, BigInt(amount))));
     await wallet.synchronize();
-    for (const step of steps) await this.#runStep(step);
+    for (const step of steps) {
+      const run = this.#runStep(step);
+      await (step.known_issue === undefined ? run : assert.rejects(run, assert.AssertionError));
+    }
   }
 
   async #runStep(step: Step): Promise<unknown> {
@@ -82,6 +101,11 @@ class ScenarioRun {
         );
       case "send":
         return assert.equal(await this.#sendTransfer(wallet, step), step.expected, message);
+      case "send_concurrently": {
+        const wallets = step.wallets.map((name) => this.#devicesByName.get(name)?.wallet as Wallet);
+        const outcomes = await Promise.all(wallets.map((sender) => this.#sendTransfer(sender, step)));
+        return assert.equal(outcomes.filter((outcome) => outcome === "accepted").length, 1, `${message}: ${outcomes}`);
+      }
       case "tap":
         return assert.ok(transport.submit(await wallet.pay(createInvoice(BigInt(step.amount)))), message);
       case "abandon_tap":
@@ -89,8 +113,7 @@ class ScenarioRun {
       case "synchronize":
         return wallet.synchronize();
       case "stop":
-        transport.stoppedService = step.service;
-        return undefined;
+        return transport.stoppedServices.add(step.service);
       case "resume":
         return transport.resumeServices();
       case "expect_funds": {

@@ -16,6 +16,7 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
@@ -62,6 +63,7 @@ import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
@@ -268,6 +270,7 @@ final class AccessProbe implements AutoCloseable {
                 new PaymentFeedQuery(account, null, PaymentEvent.Position.createStartOfBatch(1), 10));
         callMethod(
                 LedgerMethods.READ_TRANSFERS, new TransferQuery(account, PaymentEvent.Position.createStartOfBatch(1)));
+        callMethod(LedgerMethods.GET_REGISTERED_TRANSFER, new RegisteredTransferQuery(account, new PaymentId(0, 0, 0)));
         callMethod(LedgerMethods.GET_NOTES, new NoteQuery(account, List.of(Hash.ZERO)));
         callMethod(LedgerMethods.GET_MOVEMENTS, new MovementQuery(account, 0, Long.MAX_VALUE, Long.MAX_VALUE, 10));
         callMethod(LedgerMethods.READ_FUNDINGS, new MovementQuery(account, 0, Long.MAX_VALUE, Long.MAX_VALUE, 10));

@@ -99,6 +99,7 @@ class PrivacySystemTest {
                         "get_claim_totals",
                         "read_payment_feed",
                         "read_transfers",
+                        "get_registered_transfer",
                         "get_notes",
                         "set_access_policy"))
                 .allSatisfy(name -> assertThat(answersBefore)

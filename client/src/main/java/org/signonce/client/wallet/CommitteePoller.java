@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.PartitionKey;
@@ -79,15 +81,16 @@ final class CommitteePoller {
                 .thenApply(results -> listValues(results).size() >= committee.threshold());
     }
 
-    /** Returns the offsets of {@code lockIds} from each member that answers. */
-    CompletableFuture<List<List<Long>>> fetchOffsets(Committee committee, List<Hash> lockIds) {
+    /** Returns the offsets of {@code locks} from each member that answers. */
+    CompletableFuture<List<List<Long>>> fetchOffsets(Committee committee, List<HeldLock> locks) {
+        List<Hash> lockIds = locks.stream().map(held -> held.id).toList();
+        Predicate<List<Long>> isKnown = report -> IntStream.range(0, locks.size())
+                .allMatch(index -> report.get(index) <= locks.get(index).nextOffset);
         long partitionKey = PartitionKey.compute(state.networkId, committee.id(), state.owner);
-        // If k members have no record of a lock, no spend of it is certified, so a new lock waits for no slow member.
+        // If k members have no record above the wallet's offsets, no spend there is certified, so no slow member matters.
         return this.<List<Long>>askMembers(
                         committee,
-                        reports -> reports.stream().flatMap(List::stream).allMatch(offset -> offset == 0)
-                                ? Duration.ZERO
-                                : GRACE_PERIOD,
+                        reports -> reports.stream().allMatch(isKnown) ? Duration.ZERO : GRACE_PERIOD,
                         operator -> askOffsets(operator, partitionKey, lockIds))
                 .thenApply(CommitteePoller::listValues);
     }

@@ -76,11 +76,10 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
 
     /** Returns this record with the ledger's decisions on its spend, if there are any. */
     HistoryRecord applyStatus(SpendStatus status) {
-        Decision decision = status.certificate();
-        if (decision == null && status.reversal() == null) {
+        if (status.certificate() == null && status.reversal() == null) {
             return this;
         }
-        boolean isPaid = decision != null && !decision.outcome().isRefusal() && status.reversal() == null;
+        boolean isPaid = isPaid(status);
         return new HistoryRecord(
                 new HistoryEntry(
                         entry.kind(),
@@ -91,6 +90,11 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
                         isPaid ? HistoryEntry.State.COMPLETED : HistoryEntry.State.FAILED,
                         isPaid ? status.refundedAmount() : 0),
                 spend);
+    }
+
+    static boolean isPaid(SpendStatus status) {
+        Decision decision = status.certificate();
+        return decision != null && !decision.outcome().isRefusal() && status.reversal() == null;
     }
 
     HistoryEntry toListedEntry() {

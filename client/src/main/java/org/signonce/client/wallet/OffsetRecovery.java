@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
@@ -13,6 +14,7 @@ final class OffsetRecovery {
     private final WalletState state;
     private final CommitteeSelector committees;
     private final CommitteePoller poller;
+    private CompletableFuture<Void> lastCheck = CompletableFuture.completedFuture(null);
 
     OffsetRecovery(WalletState state, CommitteeSelector committees, CommitteePoller poller) {
         this.state = state;
@@ -37,10 +39,20 @@ final class OffsetRecovery {
 
     /** A new lock whose committee has no reachable quorum stays pending until a later call. */
     CompletableFuture<Void> recoverOffsets() {
-        List<HeldLock> locks = state.locks.values().stream()
-                .filter(held -> !held.offsetKnown
-                        || ((held.offsetSuspect || state.mayBeOlderCopy) && held.getUnsignedAmount() > 0))
-                .toList();
+        return queryLocks(held -> !held.offsetKnown
+                || ((held.offsetSuspect || state.mayBeOlderCopy) && held.getUnsignedAmount() > 0));
+    }
+
+    /** Finds coins that another store of the key has spent without the ledger. Concurrent calls share one query. */
+    CompletableFuture<Void> checkOffsets() {
+        if (lastCheck.isDone()) {
+            lastCheck = queryLocks(held -> held.isReady() && held.getUnsignedAmount() > 0);
+        }
+        return lastCheck;
+    }
+
+    private CompletableFuture<Void> queryLocks(Predicate<HeldLock> isSelected) {
+        List<HeldLock> locks = state.locks.values().stream().filter(isSelected).toList();
         List<CompletableFuture<Void>> queries = new ArrayList<>();
         for (List<HeldLock> committeeLocks : InputSelector.groupByCommittee(locks)) {
             committeeLocks.stream()
@@ -52,8 +64,7 @@ final class OffsetRecovery {
 
     private CompletableFuture<Void> queryCommittee(List<HeldLock> locks) {
         Committee committee = committees.getCommittee(locks.getFirst().lock.committeeId());
-        return poller.fetchOffsets(
-                        committee, locks.stream().map(held -> held.id).toList())
+        return poller.fetchOffsets(committee, locks)
                 .thenAccept(reports -> {
                     for (int index = 0; index < locks.size() && reports.size() >= committee.threshold(); index++) {
                         int lockIndex = index;

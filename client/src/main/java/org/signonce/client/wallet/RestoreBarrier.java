@@ -24,7 +24,7 @@ record RestoreBarrier(WalletContext context, WalletRefresher refresher, RangeRec
         }
         // The transfer needs the time next, so an unreachable ledger costs one timeout.
         var _ = refresher.readRecentTime();
-        return refresher.getRestorer().tryRead().thenCompose(_ -> pollLedger(isRequestKnown, deadlineMillis));
+        return refresher.checkOtherStores().thenCompose(_ -> pollLedger(isRequestKnown, deadlineMillis));
     }
 
     static CallFailedException createFailure() {

@@ -25,11 +25,13 @@ final class TransferSender {
     private final Environment environment;
     private final WalletStore store;
     private final SpendSigner signer;
+    private final TransferRegistry registry;
     private final CommitteeSelector committees;
     private final PaymentDispatcher dispatcher;
     private final Map<Spend, CompletableFuture<PaymentOutcome>> outcomeBySpend = new HashMap<>();
 
-    TransferSender(WalletContext context, GatewayRouter router, SpendSigner signer) {
+    TransferSender(WalletContext context, GatewayRouter router, SpendSigner signer, TransferRegistry registry) {
+        this.registry = registry;
         this.environment = context.environment();
         this.store = context.store();
         this.committees = context.committees();
@@ -38,21 +40,40 @@ final class TransferSender {
     }
 
     /**
-     * Completes with {@code ACCEPTED} and a verified certificate, with {@code PENDING}, or with a gateway's refusal. A refusal
-     * proves nothing, because that gateway holds the signed spend.
+     * Completes with {@code ACCEPTED} and a verified certificate, with {@code PENDING}, or with a refusal, which is
+     * {@code CONFLICT} if another spend is registered for the request. A refusal proves nothing, because a gateway may hold the signed spend.
      */
     CompletableFuture<PaymentOutcome> send(Spend spend) {
         CompletableFuture<PaymentOutcome> running = outcomeBySpend.get(spend);
         if (running != null) {
             return running;
         }
-        Backoff backoff = new Backoff(Duration.ofMillis(200), Duration.ofSeconds(2), environment.getRandom());
         CompletableFuture<PaymentOutcome> outcome = signer.signPayment(spend)
-                .thenCompose(payment ->
-                        Futures.<PaymentOutcome>capture(callback -> attemptSend(payment, backoff, 0, callback)))
+                .thenCompose(this::registerAndSubmit)
                 .thenCompose(answer -> finishSend(spend, answer));
         outcomeBySpend.put(spend, outcome);
         return outcome;
+    }
+
+    /** A transfer does not depend on the ledger. One that the wallet has given up does, because it may have lost its registration. */
+    private CompletableFuture<PaymentOutcome> registerAndSubmit(Payment payment) {
+        OpenSpend open = store.state.openSpends.get(payment.spend().paymentId());
+        if (open != null && (open.paysOwner() || open.isAccepted)) {
+            return submitPayment(payment);
+        }
+        return registry.registerTransfer(payment).thenCompose(registration -> switch (registration) {
+            case THIS_SPEND -> submitPayment(payment);
+            case OTHER_SPEND -> CompletableFuture.completedFuture(PaymentOutcome.ofRefusal(RefusalCode.CONFLICT));
+            case UNDECIDED ->
+                open != null && open.isActiveTransfer()
+                        ? submitPayment(payment)
+                        : CompletableFuture.completedFuture(PaymentOutcome.PENDING);
+        });
+    }
+
+    private CompletableFuture<PaymentOutcome> submitPayment(Payment payment) {
+        Backoff backoff = new Backoff(Duration.ofMillis(200), Duration.ofSeconds(2), environment.getRandom());
+        return Futures.capture(callback -> attemptSend(payment, backoff, 0, callback));
     }
 
     private void attemptSend(Payment payment, Backoff backoff, int attemptIndex, Consumer<PaymentOutcome> callback) {

@@ -4,10 +4,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallFailedException;
@@ -25,6 +28,8 @@ final class TransferService {
     private final WalletRefresher refresher;
     private final CommitteeFinder finder;
     private final TransferSender sender;
+    private final TransferRegistry registry;
+    private final LedgerClient ledger;
     private final SpendableFunds funds;
 
     TransferService(
@@ -34,6 +39,7 @@ final class TransferService {
             WalletRefresher refresher,
             CommitteeFinder finder,
             TransferSender sender,
+            TransferRegistry registry,
             SpendableFunds funds) {
         this.store = context.store();
         this.state = store.state;
@@ -43,6 +49,8 @@ final class TransferService {
         this.refresher = refresher;
         this.finder = finder;
         this.sender = sender;
+        this.registry = registry;
+        this.ledger = context.ledger();
         this.funds = funds;
     }
 
@@ -134,10 +142,7 @@ final class TransferService {
     private CompletableFuture<Transfer> readOutcome(Spend spend) {
         return refresher
                 .refresh()
-                .thenCompose(_ -> findFinished(spend)
-                        .orElseGet(() -> state.isConsumed(spend)
-                                ? confirmFailure(spend)
-                                : CompletableFuture.completedFuture(new Transfer(spend, isCertified(spend), null))))
+                .thenCompose(_ -> findFinished(spend).orElseGet(() -> resolveRequest(spend, state.isConsumed(spend))))
                 .exceptionallyCompose(failure -> mapOutageToPending(spend, failure));
     }
 
@@ -147,25 +152,56 @@ final class TransferService {
                 : CompletableFuture.failedFuture(failure);
     }
 
-    /** The spend that took the coins may be of the same request, signed by another store of the key. */
-    private CompletableFuture<Transfer> confirmFailure(Spend spend) {
+    /** Another store of the key may have a spend of the same request: the registered one, or one that it sent without the ledger. */
+    private CompletableFuture<Transfer> resolveRequest(Spend spend, boolean hasFailed) {
+        Supplier<CompletableFuture<Transfer>> ownOutcome = () -> hasFailed
+                ? findUnregisteredTransfer(spend)
+                : CompletableFuture.completedFuture(new Transfer(spend, isCertified(spend), null));
+        return registry.fetchOtherTransfer(spend)
+                .thenCompose(other -> other.map(registered -> readRegisteredOutcome(spend, registered, ownOutcome))
+                        .orElseGet(ownOutcome))
+                .exceptionallyCompose(failure -> mapOutageToPending(spend, failure));
+    }
+
+    /** The store of {@code registered} may be lost, so this wallet has its coins released if they stay unsettled. */
+    private CompletableFuture<Transfer> readRegisteredOutcome(
+            Spend spend, Spend registered, Supplier<CompletableFuture<Transfer>> outcomeAfterFailure) {
+        return refresher.refresh().thenCompose(_ -> {
+            boolean wasConsumed = state.isConsumed(registered);
+            return Futures.<SpendStatus>call(callback -> ledger.getSpendStatus(registered, callback))
+                    .thenCompose(status -> {
+                        if (HistoryRecord.isPaid(status)) {
+                            return CompletableFuture.completedFuture(acceptPaidSpend(spend, registered));
+                        }
+                        if (wasConsumed) {
+                            return outcomeAfterFailure.get();
+                        }
+                        state.listHeldInputs(registered)
+                                .forEach(input -> state.observeOffset(state.getLock(input), input.end()));
+                        return store.commitState().thenApply(_ -> new Transfer(spend, isCertified(spend), null));
+                    });
+        });
+    }
+
+    private CompletableFuture<Transfer> findUnregisteredTransfer(Spend spend) {
         return refresher
                 .getRestorer()
                 .readCurrentTransfers()
                 .thenCompose(_ -> store.history.findTransfer(spend.paymentId()).orElseThrow(() -> createFailure(spend)))
-                .thenApply(record -> findPaidTransfer(spend, record).orElseThrow(() -> createFailure(spend)))
-                .exceptionallyCompose(failure -> mapOutageToPending(spend, failure));
+                .thenApply(record -> findPaidTransfer(spend, record).orElseThrow(() -> createFailure(spend)));
     }
 
     private static Optional<Transfer> findPaidTransfer(Spend spend, HistoryRecord record) {
-        if (record.entry().state() != HistoryEntry.State.COMPLETED) {
-            return Optional.empty();
-        }
-        Spend paid = Objects.requireNonNull(record.spend(), "spend of a transfer");
+        return record.entry().state() == HistoryEntry.State.COMPLETED
+                ? Optional.of(acceptPaidSpend(spend, Objects.requireNonNull(record.spend(), "spend of a transfer")))
+                : Optional.empty();
+    }
+
+    private static Transfer acceptPaidSpend(Spend spend, Spend paid) {
         if (!new Payout(spend.payee().key(), spend.amount()).matchesSpend(paid)) {
             throw RequestTable.createReuseError("the request ID of transfer " + paid.id());
         }
-        return Optional.of(new Transfer(paid, true, null));
+        return new Transfer(paid, true, null);
     }
 
     private boolean isCertified(Spend spend) {
@@ -190,7 +226,7 @@ final class TransferService {
                 .findTransfer(spend.paymentId())
                 .map(read -> read.thenCompose(record -> findPaidTransfer(spend, record)
                         .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> confirmFailure(spend))));
+                        .orElseGet(() -> resolveRequest(spend, /* hasFailed= */ true))));
     }
 
     private static WalletException createFailure(Spend spend) {

@@ -53,7 +53,8 @@ public final class WalletAgent {
         var timer = new OverdueTimer(environment, store, config.releaseDelay(), parameters.batchIntervalMillis());
         var poller = new CommitteePoller(environment, directory, key, state, committees);
         var router = new GatewayRouter(environment, directory, null);
-        var sender = new TransferSender(context, router, signer);
+        var registry = new TransferRegistry(context);
+        var sender = new TransferSender(context, router, signer, registry);
         funder = new LockFunder(context);
         finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
         earlierFundings = new FundingRestorer(context);
@@ -67,7 +68,7 @@ public final class WalletAgent {
                 recovery,
                 new LockMaintainer(context, config.topUpThreshold(), timer, refresher, funder, finder, signer, sender));
         funds = new SpendableFunds(context, refresher, maintenance);
-        transfers = new TransferService(context, signer, requests, refresher, finder, sender, funds);
+        transfers = new TransferService(context, signer, requests, refresher, finder, sender, registry, funds);
     }
 
     /** Recovers the wallet from its log, or creates the log, and, if so configured, starts its maintenance. */

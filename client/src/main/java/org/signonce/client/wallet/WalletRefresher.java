@@ -100,6 +100,16 @@ final class WalletRefresher {
         return restorer;
     }
 
+    /** Looks for transfers of another store of the key, on the ledger and at the guarantors. It needs an answer of neither. */
+    CompletableFuture<?> checkOtherStores() {
+        return CompletableFuture.allOf(restorer.tryRead(), offsetRecovery.checkOffsets())
+                .thenRun(() -> {
+                    if (state.lacksEarlierTransfers) {
+                        store.saveCheckpoint();
+                    }
+                });
+    }
+
     /** Refreshes, and reads the key's earlier transfers: see {@link TransferRestorer#awaitRead}. */
     CompletableFuture<Boolean> readEarlierTransfers() {
         return refresh().thenCompose(_ -> restorer.awaitRead());

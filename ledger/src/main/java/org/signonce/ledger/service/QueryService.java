@@ -175,6 +175,13 @@ public final class QueryService {
         serve(
                 LedgerMethods.GET_NOTES,
                 query -> new CallResult.Success<>(partition.getState().findNotes(query)));
+        serve(LedgerMethods.GET_REGISTERED_TRANSFER, query -> {
+            Spend spend = partition.getState().findRegisteredTransfer(query);
+            return spend == null
+                    ? new CallResult.Failure<>(
+                            ErrorCode.NOT_FOUND, "no transfer is registered with paymentId=" + query.paymentId())
+                    : new CallResult.Success<>(spend);
+        });
         serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
 
         // Thousands of these polls end with one batch, and none reads history, so they bypass the query limits.

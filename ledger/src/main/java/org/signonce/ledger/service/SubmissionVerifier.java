@@ -16,6 +16,7 @@ import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.MemberSet;
+import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.SpendValidator;
@@ -135,6 +136,9 @@ final class SubmissionVerifier {
                 refusals[index] = Outcome.WRONG_PARTITION;
             } else if (!valid[index]) {
                 refusals[index] = Outcome.INVALID_SIGNATURE;
+            } else if (operations.get(index).operation() instanceof Operation.RegisterTransfer registration
+                    && !isAuthorized(operations.get(index).signer(), registration)) {
+                refusals[index] = Outcome.UNAUTHORIZED;
             } else if (!isVersion2Scheduled
                     && requiresVersion2(operations.get(index).operation())) {
                 refusals[index] = Outcome.INVALID_TERMS;
@@ -148,6 +152,14 @@ final class SubmissionVerifier {
             }
         }
         return new Verified(new Command.RunOperations(accepted), refusals);
+    }
+
+    /** The lock may be in another partition, so its proof stands for it. */
+    private boolean isAuthorized(PublicKey signer, Operation.RegisterTransfer registration) {
+        ProvenLock proven = registration.lock();
+        return signer.equals(registration.spend().owner())
+                && signer.equals(proven.lock().owner())
+                && validator.verifyLockProof(proven.lock().computeId(networkId), proven.proof());
     }
 
     Verified verifyReleases(byte[] submission, Map<Integer, Committee> committeesById) {
@@ -205,6 +217,7 @@ final class SubmissionVerifier {
                     Operation.Reversal _,
                     Operation.Refund _,
                     Operation.AddNote _,
+                    Operation.RegisterTransfer _,
                     Operation.PostBond _,
                     Operation.ReleaseBond _,
                     Operation.RegisterReversalKey _,

@@ -96,6 +96,8 @@ public final class FinalRefusals {
             // OperationRunner stores the refusal of a debit.
             case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _, Operation.MoveReturns _ ->
                 List.of();
+            // The first registration stays.
+            case Operation.RegisterTransfer _ -> List.of();
             // Their senders repeat these until the lock or the reversal key has reached this partition.
             case Operation.Reclaim _, Operation.CollectReturns _, Operation.Reversal _, Operation.AddNote _ ->
                 List.of();

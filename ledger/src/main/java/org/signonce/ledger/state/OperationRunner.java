@@ -34,6 +34,7 @@ final class OperationRunner {
     private final ReclaimQueue reclaims;
     private final Bonds bonds;
     private final Notes notes;
+    private final RegisteredTransfers transfers;
     private final RegistryReplica registry;
     private final Reversals reversals;
     private final AcquirerOperations acquirers;
@@ -55,6 +56,7 @@ final class OperationRunner {
         reclaims = data.reclaims();
         bonds = data.bonds();
         notes = new Notes(parameters.networkId(), data);
+        transfers = new RegisteredTransfers(parameters.networkId(), data.historyIndex());
         registry = data.registry();
         acquirers = new AcquirerOperations(data);
         rules = data.rules();
@@ -91,6 +93,8 @@ final class OperationRunner {
                 runOnce(signed, /* recordsRefusal= */ true, () -> moveReturns(signed, move));
             case Operation.Refund refund -> runRefund(signed, refund, 0);
             case Operation.AddNote note -> runIdempotent(signed, () -> batch.decide(notes.addNote(signer, note)));
+            case Operation.RegisterTransfer registration ->
+                runIdempotent(signed, () -> batch.decide(transfers.registerTransfer(registration.spend())));
             case Operation.RegisterReversalKey registration ->
                 runOnce(signed, /* recordsRefusal= */ false, () -> acquirers.bindAccount(signer, registration));
             case Operation.RevokeReversalKey revocation ->

@@ -20,6 +20,7 @@ import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionSummary;
+import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.Totals;
 import org.signonce.protocol.codec.ByteReader;
@@ -119,7 +120,7 @@ public final class PartitionState {
      * once, so those wait until the registrations of the last earlier batch are applied.
      */
     public boolean awaitsRules(Operation operation) {
-        if (operation instanceof Operation.ReverseSigned) {
+        if (operation instanceof Operation.ReverseSigned || operation instanceof Operation.RegisterTransfer) {
             return !data.batch().isVersion5();
         }
         boolean isActive = data.rules().isVersion3(getCreditedHeight() + 1);
@@ -165,6 +166,10 @@ public final class PartitionState {
 
     public List<String> findNotes(NoteQuery query) {
         return new Notes(parameters.networkId(), data).findTexts(query);
+    }
+
+    public @Nullable Spend findRegisteredTransfer(RegisteredTransferQuery query) {
+        return new RegisteredTransfers(parameters.networkId(), data.historyIndex()).findTransfer(query);
     }
 
     /** Returns the nonce of an operation that has run, or null if an earlier release stored its decision. */

@@ -73,6 +73,8 @@ final class Prefetcher {
             case Operation.CollectReturns collection -> data.locks().find(collection.lockId());
             case Operation.Reversal reverse -> prefetchDecisions(reverse.spend());
             case Operation.AddNote note -> new Notes(networkId, data).prefetchNote(note);
+            case Operation.RegisterTransfer registration ->
+                new RegisteredTransfers(networkId, index).findFirstTransfer(registration.spend());
             default -> {}
         }
         if (signed.operation() instanceof Operation.Refund refund) {

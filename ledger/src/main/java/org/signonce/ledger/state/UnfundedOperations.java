@@ -61,6 +61,7 @@ record UnfundedOperations(PartitionData data, PublicKey issuerKey, long issuable
             // These are stored only for a lock, a settled payment, an operator or the issuer.
             case Operation.Reclaim _,
                     Operation.CollectReturns _,
+                    Operation.RegisterTransfer _,
                     Operation.Refund _,
                     Operation.ReleaseBond _,
                     Operation.Issue _,

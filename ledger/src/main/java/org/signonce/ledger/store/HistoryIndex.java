@@ -30,6 +30,7 @@ public final class HistoryIndex {
         VOIDED_TAP(22),
         VOIDED_INPUT(23),
         RETURNED_TAP(24),
+        REGISTERED_TRANSFER(31),
         EVIDENCE(4),
         REFUND(5),
         CLAIMED_INPUT(7),

@@ -30,6 +30,7 @@ import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
@@ -127,6 +128,7 @@ public final class AccessTable {
                     restrictToHolder(LedgerMethods.GET_OWNER_LOCKS, OwnerLocksRequest::owner),
                     restrictToHolder(LedgerMethods.WATCH_FUNDS, FundsQuery::owner),
                     restrictToHolder(LedgerMethods.READ_TRANSFERS, TransferQuery::owner),
+                    restrictToHolder(LedgerMethods.GET_REGISTERED_TRANSFER, RegisteredTransferQuery::owner),
                     restrictToHolder(LedgerMethods.READ_FUNDINGS, MovementQuery::account),
                     restrictToHolder(LedgerMethods.GET_OWED_AMOUNT, owner -> owner),
                     new AccessRule<>(

@@ -46,6 +46,7 @@ import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Receipt;
+import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.ReturnMethods;
@@ -307,6 +308,11 @@ public final class LedgerClient {
 
     public void readTransfers(int partition, TransferQuery query, Consumer<CallResult<TransferPage>> callback) {
         caller.call(partition, LedgerMethods.READ_TRANSFERS, query, callback);
+    }
+
+    /** See {@link LedgerMethods#GET_REGISTERED_TRANSFER}. */
+    public void getRegisteredTransfer(RegisteredTransferQuery query, Consumer<CallResult<Spend>> callback) {
+        caller.call(routing.getAccountPartition(query.owner()), LedgerMethods.GET_REGISTERED_TRANSFER, query, callback);
     }
 
     /** See {@link LedgerMethods#WATCH_FUNDS}. The caller verifies the proofs. */

@@ -39,7 +39,7 @@ public record LedgerRouting(NetworkDirectory directory) {
         return switch (signed.operation()) {
             case Operation.Issue issue -> getAccountPartition(issue.account());
             case Operation.AddNote note -> getAccountPartition(note.account());
-            case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _ ->
+            case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _, Operation.RegisterTransfer _ ->
                 getAccountPartition(signed.signer());
             case Operation.Reclaim reclaim -> getLockPartition(reclaim.committeeId(), signed.signer());
             case Operation.CollectReturns collection -> getLockPartition(collection.committeeId(), signed.signer());

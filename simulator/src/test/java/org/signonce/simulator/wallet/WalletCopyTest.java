@@ -16,6 +16,7 @@ import org.signonce.client.wallet.HistoryEntry;
 import org.signonce.client.wallet.Payout;
 import org.signonce.client.wallet.Transfer;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Cancellable;
@@ -108,9 +109,11 @@ class WalletCopyTest {
     void spendThatLostItsCoinsToTheSameRequestIsNotReportedAsRefused(boolean restarts) {
         Shop.Device copy = shop.copyWallet(original.fundLocks(1_000));
         shop.await(copy.wallet.refresh());
+        Cancellable registrationLoss = shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
         Transfer first = sendOrder(original, 400);
-        shop.runBatches(3);
-        Cancellable loss = dropTransferReads();
+        shop.runBatches(15);
+        registrationLoss.cancel();
+        Cancellable loss = dropTransferAndOffsetReads();
 
         assertThat(sendOrder(copy, 400).isAccepted()).isFalse();
         if (restarts) {
@@ -154,7 +157,7 @@ class WalletCopyTest {
         shop.await(copy.wallet.refresh());
         Transfer first = sendOrder(original, 400);
         shop.runBatches(3);
-        Cancellable loss = dropTransferReads();
+        Cancellable loss = dropTransferAndOffsetReads();
 
         assertThat(shop.await(copy.wallet.send(recipient, 400, "order-2")).isAccepted())
                 .isFalse();
@@ -200,6 +203,14 @@ class WalletCopyTest {
 
     private Cancellable dropTransferReads() {
         return shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.READ_TRANSFERS));
+    }
+
+    /** Only the conflict then shows a copy the original's transfer. */
+    private Cancellable dropTransferAndOffsetReads() {
+        return shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(LedgerMethods.READ_TRANSFERS)
+                        || message.hasMethod(GuarantorMethods.GET_OFFSETS));
     }
 
     private Transfer sendOrder(Shop.Device device, long amount) {

@@ -257,10 +257,13 @@ class WalletRecoveryTest {
         Shop.Device second = shop.restoreWallet(first.key, Shop.MANUAL);
         shop.await(second.wallet.refresh());
         first.payAccepted(100);
+        // Otherwise the transfer skips the coins of the tap.
+        Cancellable loss = shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(GuarantorMethods.GET_OFFSETS));
 
         assertThatThrownBy(() -> shop.await(second.wallet.send(shop.credential.merchant(), 800, "gift")))
                 .extracting("code")
                 .isEqualTo(WalletException.Code.REFUSED);
+        loss.cancel();
         assertThat(second.synchronizeRepeatedly(15, 900).spendable()).isEqualTo(900);
     }
 

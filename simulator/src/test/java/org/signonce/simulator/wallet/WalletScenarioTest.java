@@ -1,12 +1,16 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,8 +18,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.signonce.client.wallet.Transfer;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.rpc.CallFailedException;
@@ -28,7 +34,7 @@ class WalletScenarioTest {
     private final Shop.Device original = shop.createWallet(Shop.MANUAL);
     private final Map<String, Shop.Device> devicesByName = new HashMap<>(Map.of("original", original));
     private final Map<String, Spend> spendsByRequestId = new HashMap<>();
-    private Cancellable outage = Cancellable.NONE;
+    private final List<Cancellable> outages = new ArrayList<>();
 
     static Stream<Named<JsonNode>> listScenarios() {
         return Json.read(Path.of("..", "sdk", "wallet-scenarios.json"), JsonNode.class)
@@ -42,7 +48,13 @@ class WalletScenarioTest {
     void meetsTheExpectationOfEachStep(JsonNode scenario) {
         original.fundLocks(
                 scenario.get("locks").valueStream().mapToLong(JsonNode::asLong).toArray());
-        scenario.get("steps").forEach(this::runStep);
+        for (JsonNode step : scenario.get("steps")) {
+            if (step.has("known_issue")) {
+                expectFailure(step.get("known_issue").asText(), () -> runStep(step));
+            } else {
+                runStep(step);
+            }
+        }
     }
 
     private void runStep(JsonNode step) {
@@ -56,16 +68,19 @@ class WalletScenarioTest {
                 getDevice(name).restartAfterPowerLoss();
             }
             case "send" ->
-                assertThat(sendTransfer(
-                                getDevice(name), amount, step.get("request_id").asText()))
+                assertThat(sendTransfers(List.of(name), step))
                         .as(step.toString())
-                        .isEqualTo(step.get("expected").asText());
+                        .containsExactly(step.get("expected").asText());
+            case "send_concurrently" ->
+                assertThat(sendTransfers(step.get("wallets").valueStream().map(JsonNode::asText).toList(), step))
+                        .as(step.toString())
+                        .containsOnlyOnce("accepted");
             case "tap" -> getDevice(name).payAccepted(amount);
             case "abandon_tap" -> getDevice(name).signUnusedPayment(amount);
             case "synchronize" -> shop.await(getDevice(name).wallet.synchronize());
             case "stop" -> stopService(step.get("service").asText());
             case "resume" -> {
-                outage.cancel();
+                outages.forEach(Cancellable::cancel);
                 network.heal();
                 shop.runBatches(3);
             }
@@ -81,19 +96,31 @@ class WalletScenarioTest {
     private void stopService(String service) {
         switch (service) {
             case "ledger" -> shop.isolate("ledger");
-            case "payment_index" ->
-                outage = network.dropMessages(message -> message.hasMethod(LedgerMethods.READ_TRANSFERS));
-            case "settlement" ->
-                outage = network.dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES));
+            case "payment_index" -> dropCalls(LedgerMethods.READ_TRANSFERS);
+            case "settlement" -> dropCalls(LedgerMethods.SUBMIT_CERTIFICATES);
+            case "offsets" -> dropCalls(GuarantorMethods.GET_OFFSETS);
+            case "gateways" -> shop.isolate("acquirer");
             default -> throw new IllegalArgumentException("unknown service " + service);
         }
     }
 
-    private String sendTransfer(Shop.Device device, long amount, String requestId) {
+    private void dropCalls(Method<?, ?> method) {
+        outages.add(network.dropMessages(message -> message.hasMethod(method)));
+    }
+
+    private List<String> sendTransfers(List<String> walletNames, JsonNode step) {
         // A transfer that is signed in a later batch is another spend.
         shop.runBatches(1);
+        String requestId = step.get("request_id").asText();
+        List<CompletableFuture<Transfer>> transfers = walletNames.stream()
+                .map(name -> getDevice(name).wallet.send(shop.credential.merchant(), step.get("amount").asLong(), requestId))
+                .toList();
+        return transfers.stream().map(transfer -> awaitOutcome(transfer, requestId)).toList();
+    }
+
+    private String awaitOutcome(CompletableFuture<Transfer> future, String requestId) {
         try {
-            Transfer transfer = shop.await(device.wallet.send(shop.credential.merchant(), amount, requestId));
+            Transfer transfer = shop.await(future);
             if (!transfer.isAccepted()) {
                 return "pending";
             }
@@ -103,7 +130,11 @@ class WalletScenarioTest {
         } catch (CallFailedException exception) {
             return exception.getCode() == ErrorCode.UNAVAILABLE ? "unavailable" : exception.toString();
         } catch (WalletException exception) {
-            return exception.getCode() == WalletException.Code.PAYMENT_ID_REUSED ? "reused" : exception.toString();
+            return switch (exception.getCode()) {
+                case PAYMENT_ID_REUSED -> "reused";
+                case REFUSED -> "refused";
+                default -> exception.toString();
+            };
         }
     }
 

@@ -204,6 +204,10 @@ public final class LedgerMethods {
     public static final Method<MovementQuery, FundingPage> READ_FUNDINGS =
             define(359, "read_fundings", Codec.of(MovementQuery::readFrom), Codec.of(FundingPage::readFrom));
 
+    /** Fails with {@code NOT_FOUND} if no transfer is registered. */
+    public static final Method<RegisteredTransferQuery, Spend> GET_REGISTERED_TRANSFER = define(
+            399, "get_registered_transfer", Codec.of(RegisteredTransferQuery::readFrom), Codec.of(Spend::readFrom));
+
     public static final Method<NoteQuery, List<String>> GET_NOTES =
             define(352, "get_notes", Codec.of(NoteQuery::readFrom), NoteQuery.ANSWER_CODEC);
 

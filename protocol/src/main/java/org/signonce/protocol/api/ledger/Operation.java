@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payee;
+import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
@@ -36,6 +37,7 @@ public sealed interface Operation extends Encodable {
                         PublicKey.readFrom(reader),
                         Hash.readFrom(reader),
                         reader.readString("note", AddNote.MAX_BYTES));
+            case RegisterTransfer.TAG -> new RegisterTransfer(Spend.readFrom(reader), ProvenLock.readFrom(reader));
             case PostBond.TAG -> new PostBond(PublicKey.readFrom(reader), reader.readVarint());
             case ReleaseBond.TAG -> new ReleaseBond(PublicKey.readFrom(reader));
             case RegisterReversalKey.TAG -> new RegisterReversalKey(PublicKey.readFrom(reader));
@@ -224,6 +226,21 @@ public sealed interface Operation extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).write(account).write(subject).writeString(text);
+        }
+    }
+
+    /**
+     * Makes {@code spend} the only transfer of its owner with its payment ID, so that two stores of one key do not both pay a request.
+     * The first spend stays. Only wallets obey it: it moves no money and is in no batch. The owner signs.
+     *
+     * @param lock any lock of the owner, which shows that the key has held money
+     */
+    record RegisterTransfer(Spend spend, ProvenLock lock) implements Operation {
+        private static final int TAG = 39;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(spend).write(lock);
         }
     }
 

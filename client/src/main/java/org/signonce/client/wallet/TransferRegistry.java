@@ -1,0 +1,78 @@
+package org.signonce.client.wallet;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
+import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallResult;
+
+/** Lets the ledger decide which spend pays a request, among those that any stores of the key have created for it. */
+final class TransferRegistry {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    enum Registration {
+        THIS_SPEND,
+        OTHER_SPEND,
+        /** The ledger has not answered in time. */
+        UNDECIDED
+    }
+
+    private final WalletContext context;
+    private final List<SignedOperation> queuedOperations = new ArrayList<>();
+    private CompletableFuture<List<Registration>> nextSubmission = CompletableFuture.completedFuture(List.of());
+
+    TransferRegistry(WalletContext context) {
+        this.context = context;
+    }
+
+    /** Never fails, and does not reveal the signature of {@code payment}. The calls of one event loop turn share a submission. */
+    CompletableFuture<Registration> registerTransfer(Payment payment) {
+        int index = queuedOperations.size();
+        if (index == 0) {
+            nextSubmission = Futures.delay(context.environment(), Duration.ZERO).thenCompose(_ -> submitQueued());
+        }
+        var operation = new Operation.RegisterTransfer(payment.spend(), payment.locks().getFirst());
+        queuedOperations.add(SignedOperation.sign(context.store().state.networkId, operation, 0, context.key()));
+        return nextSubmission.thenApply(registrations -> registrations.get(index));
+    }
+
+    /** Returns the registered transfer of the request of {@code spend}, unless that is {@code spend} itself. */
+    CompletableFuture<Optional<Spend>> fetchOtherTransfer(Spend spend) {
+        var query = new RegisteredTransferQuery(spend.owner(), spend.paymentId());
+        return Futures.<CallResult<Spend>>capture(callback -> context.ledger().getRegisteredTransfer(query, callback))
+                .thenApply(result ->
+                        result instanceof CallResult.Failure<Spend> failure && failure.code() == ErrorCode.NOT_FOUND
+                                ? Optional.empty()
+                                : Optional.of(result.getOrThrow()).filter(first -> !first.equals(spend)));
+    }
+
+    private CompletableFuture<List<Registration>> submitQueued() {
+        List<SignedOperation> operations = List.copyOf(queuedOperations);
+        queuedOperations.clear();
+        List<Registration> undecided = Collections.nCopies(operations.size(), Registration.UNDECIDED);
+        return Futures.<List<Decision>>call(callback -> context.ledger().submitOperations(operations, callback))
+                .thenApply(decisions ->
+                        decisions.stream().map(TransferRegistry::mapDecision).toList())
+                .exceptionally(_ -> undecided)
+                .applyToEither(
+                        Futures.delay(context.environment(), TIMEOUT).thenApply(_ -> undecided), Function.identity());
+    }
+
+    private static Registration mapDecision(Decision decision) {
+        return switch (decision.outcome()) {
+            case APPLIED -> Registration.THIS_SPEND;
+            case ALREADY_REGISTERED -> Registration.OTHER_SPEND;
+            default -> Registration.UNDECIDED;
+        };
+    }
+}

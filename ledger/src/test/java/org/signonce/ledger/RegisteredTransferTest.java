@@ -1,0 +1,98 @@
+package org.signonce.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallResult;
+
+class RegisteredTransferTest {
+    private static final int STEP_COUNT = 120;
+    private static final int PAYMENT_ID_COUNT = 20;
+
+    private final SimulatedLedger ledger = new SimulatedLedger();
+    private final List<OwnedLock> locks = List.of(ledger.fundLock(100), ledger.fundLock(100));
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void firstSpendOfEachOwnerAndPaymentIdStaysThroughRestarts(long seed) {
+        Random random = new Random(seed);
+        Map<RegisteredTransferQuery, Spend> model = new HashMap<>();
+        for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
+            if (random.nextInt(40) == 0) {
+                ledger.restartAll();
+            }
+            OwnedLock lock = locks.get(random.nextInt(locks.size()));
+            Spend spend = createTransfer(lock, random.nextInt(3), random.nextInt(PAYMENT_ID_COUNT));
+            var query = new RegisteredTransferQuery(spend.owner(), spend.paymentId());
+            assertThat(findTransfer(query)).isEqualTo(model.get(query));
+
+            assertThat(registerTransfer(spend, proveLock(lock), lock.ownerKey()))
+                    .isEqualTo(
+                            model.computeIfAbsent(query, _ -> spend).equals(spend)
+                                    ? Outcome.APPLIED
+                                    : Outcome.ALREADY_REGISTERED);
+        }
+    }
+
+    @Test
+    void onlyAnOwnerWithAProvenLockRegisters() {
+        OwnedLock own = locks.getFirst();
+        OwnedLock other = locks.getLast();
+        Spend spend = createTransfer(own, 0, 0);
+
+        assertThat(List.of(
+                        registerTransfer(spend, proveLock(other), other.ownerKey()),
+                        registerTransfer(spend, proveLock(other), own.ownerKey()),
+                        registerTransfer(spend, new ProvenLock(own.lock(), proveLock(other).proof()), own.ownerKey())))
+                .containsOnly(Outcome.UNAUTHORIZED);
+        assertThat(findTransfer(new RegisteredTransferQuery(spend.owner(), spend.paymentId()))).isNull();
+    }
+
+    private Spend createTransfer(OwnedLock lock, long offset, long nonce) {
+        PublicKey owner = lock.lock().owner();
+        return new Spend(
+                ledger.keys.networkId,
+                owner,
+                lock.lock().committeeId(),
+                List.of(new Input(lock.id(), offset, 1)),
+                new Payee.NewLock(ledger.createTerms(owner, 1_000)),
+                new PaymentId(0, 0, nonce));
+    }
+
+    private ProvenLock proveLock(OwnedLock lock) {
+        ledger.awaitConfirmed(ledger.getSealedHeight());
+        return new ProvenLock(lock.lock(), Objects.requireNonNull(ledger.getLock(lock.lock()).proof()));
+    }
+
+    private Outcome registerTransfer(Spend spend, ProvenLock lock, SigningKey signerKey) {
+        return ledger.submit(new Operation.RegisterTransfer(spend, lock), signerKey).outcome();
+    }
+
+    private @Nullable Spend findTransfer(RegisteredTransferQuery query) {
+        CallResult<Spend> result =
+                ledger.simulation.await(callback -> ledger.client.getRegisteredTransfer(query, callback));
+        return result instanceof CallResult.Failure<Spend> failure && failure.code() == ErrorCode.NOT_FOUND
+                ? null
+                : result.getOrThrow();
+    }
+}
