@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
@@ -123,6 +124,28 @@ class TapLookupTest {
         killAllButFirstGateway();
 
         assertFailure(findTap(0), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void spendThatItsShopperHasSettledIsNotShownBeforeTheTapReachesAGateway() {
+        Payment other = signOneUnit();
+        settleDirectly(other);
+
+        assertThat(findTap(0)).isInstanceOfSatisfying(CallResult.Failure.class, failure -> {
+            assertThat(failure.code()).isEqualTo(ErrorCode.FAILED_PRECONDITION);
+            assertThat(failure.message()).contains(other.id().toString(), "no gateway settled it");
+        });
+    }
+
+    /** A home that was never asked answers like one whose idempotency window has passed. */
+    @Test
+    void tapThatAGatewayHasSettledIsFoundWithoutAnAssignment() {
+        LedgerClient gatewayClient = new LedgerClient(fixture.gatewayMachines.getFirst().getEnvironment(), fixture.directory);
+        CallResult<List<Decision>> result = fixture.simulation.await(
+                callback -> gatewayClient.submitCertificates(List.of(fixture.keys.certify(tap, 0, 1, 2)), callback));
+        assertThat(result.getOrThrow().getFirst().outcome()).isEqualTo(Outcome.SETTLED);
+
+        assertThat(findTap(OTHER_GROUP).getOrThrow()).isEqualTo(tap.spend());
     }
 
     private void killAllButFirstGateway() {

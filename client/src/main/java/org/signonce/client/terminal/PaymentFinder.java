@@ -40,7 +40,7 @@ record PaymentFinder(Environment environment, GatewayRouter router, GatewayClien
             return;
         }
         client.findPayment(router.selectGateway(0, attemptIndex), remaining.getFirst(), ATTEMPT_TIMEOUT, result -> {
-            // FAILED_PRECONDITION reports several spends with that ID.
+            // FAILED_PRECONDITION reports spends with that ID that may not be the tap's.
             if (!(result instanceof CallResult.Failure<Spend> failure)
                     || failure.code() == ErrorCode.FAILED_PRECONDITION) {
                 callback.accept(true);

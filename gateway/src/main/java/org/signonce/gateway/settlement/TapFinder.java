@@ -17,7 +17,8 @@ import org.signonce.runtime.rpc.CallResult;
 
 /**
  * Finds the spend of a tap on the ledger. A shopper can settle any spend under a payment ID that it has seen, so a spend stands for its
- * ID only if it is the only one, and the ID's home has chosen no other. See {@link GatewayMethods#FIND_PAYMENT} for the failures.
+ * ID only if it is the only one, the ID's home has chosen no other, and the merchant's side has named it: the home has chosen it, a
+ * gateway has settled it, or it is reversed. See {@link GatewayMethods#FIND_PAYMENT} for the failures.
  */
 final class TapFinder {
     /** The ledger reads its log for each lookup and serves them in order, so the others wait here, where merchants take turns. */
@@ -74,23 +75,28 @@ final class TapFinder {
         long deadlineMillis = environment.getMonotonicMillis() + HOME_TIMEOUT_MILLIS;
         paymentIds.inspectPaymentId(payment.getSpend(), deadlineMillis, decision -> {
             switch (decision) {
-                case THIS_SPEND, UNASSIGNED -> callback.accept(new CallResult.Success<>(payment));
+                case THIS_SPEND -> callback.accept(new CallResult.Success<>(payment));
                 // The tap's own spend has not reached the ledger yet.
                 case OTHER_SPEND -> callback.accept(createNotFound());
-                case UNDECIDED -> checkOrigin(payment, callback);
+                case UNASSIGNED -> {
+                    if (payment.isReversed()) {
+                        callback.accept(new CallResult.Success<>(payment));
+                    } else {
+                        checkOrigin(payment, createUnverified(payment.getSpend()), callback);
+                    }
+                }
+                // Only a certificate that a gateway has settled shows that no other spend of the ID is accepted.
+                case UNDECIDED -> checkOrigin(payment, createUndecided(payment.getSpend()), callback);
             }
         });
     }
 
-    /** Without the home, only a certificate that a gateway has settled shows that no other spend of the ID is accepted. */
-    private void checkOrigin(PaymentHistory payment, Consumer<CallResult<PaymentHistory>> callback) {
+    /** Passes {@code payment} to {@code callback} if a gateway has settled it, and otherwise {@code failure}. */
+    private void checkOrigin(
+            PaymentHistory payment, CallResult<PaymentHistory> failure, Consumer<CallResult<PaymentHistory>> callback) {
         Spend spend = payment.getSpend();
-        CallResult<PaymentHistory> unavailable = new CallResult.Failure<>(
-                ErrorCode.UNAVAILABLE,
-                "no gateway settled spend_id=%s, and the home of its payment_id has not answered; repeat the request, or name the spend_id"
-                        .formatted(spend.id()));
         if (!payment.isCredited()) {
-            callback.accept(unavailable);
+            callback.accept(failure);
             return;
         }
         this.<Boolean>queueLookup(
@@ -98,8 +104,23 @@ final class TapFinder {
                 onResult -> ledger.checkSubmittedByGateway(spend, onResult),
                 CallResult.forwardFailure(
                         callback,
-                        isFromGateway ->
-                                callback.accept(isFromGateway ? new CallResult.Success<>(payment) : unavailable)));
+                        isFromGateway -> callback.accept(isFromGateway ? new CallResult.Success<>(payment) : failure)));
+    }
+
+    /** {@code NOT_FOUND} would be wrong for an accepted tap that another caller settled first, once its home has forgotten it. */
+    private static CallResult<PaymentHistory> createUnverified(Spend spend) {
+        return new CallResult.Failure<>(
+                ErrorCode.FAILED_PRECONDITION,
+                ("spend_id=%s with amount=%d has this payment_id, but no gateway settled it, so it may not be the tap's;"
+                                + " name the spend_id of the tap's own answer")
+                        .formatted(spend.id(), spend.amount()));
+    }
+
+    private static CallResult<PaymentHistory> createUndecided(Spend spend) {
+        return new CallResult.Failure<>(
+                ErrorCode.UNAVAILABLE,
+                "no gateway settled spend_id=%s, and the home of its payment_id has not answered; repeat the request, or name the spend_id"
+                        .formatted(spend.id()));
     }
 
     private static CallResult<PaymentHistory> createNotFound() {

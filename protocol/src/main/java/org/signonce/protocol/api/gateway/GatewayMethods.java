@@ -83,7 +83,8 @@ public final class GatewayMethods {
 
     /**
      * Returns the spend that refunds and status queries name. Fails with {@code NOT_FOUND} until the tap has reached the
-     * ledger, and with {@code FAILED_PRECONDITION} if several spends have that ID, reversed ones included.
+     * ledger, and with {@code FAILED_PRECONDITION} if several spends have that ID, reversed ones included, or only one that
+     * no gateway is known to have accepted.
      */
     public static final Method<PaymentLookup, Spend> FIND_PAYMENT = new Method<>(
             441, "gateway.find_payment", Access.PUBLIC, Codec.of(PaymentLookup::readFrom), Codec.of(Spend::readFrom));
