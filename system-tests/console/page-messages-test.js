@@ -139,6 +139,19 @@ async function checkExpiredCode() {
   await closePhones(shopper, till);
 }
 
+async function checkSpentCode() {
+  const [{ page: shopper, recoveryCode }, { page: otherDevice }] = await Promise.all([createFundedWallet(), createWallet()]);
+  const till = await openPage(await createPhone(), tillUrl);
+  const payment = await payRequest(shopper, await requestPayment(till, "4"));
+  await closePhones(shopper);
+  await submitForm(otherDevice, "#recover", { code: recoveryCode });
+  await expectText(otherDevice, "#status", /^Recovered 50\.00\.$/);
+
+  await submitForm(till, "#enter-payment", { payment });
+  await expectText(till, "#status", /^Not paid\. The wallet has spent this money elsewhere/);
+  await closePhones(otherDevice, till);
+}
+
 async function checkDroppedRequestIsNotOffered() {
   const { page: shopper } = await createWallet();
   const till = await openPage(shopper.context(), tillUrl);
@@ -273,7 +286,7 @@ await runTest(async () => {
   // The first two lines mostly wait for timers.
   await Promise.all([
     checkExpiredCode(),
-    runInOrder(checkSilentNetworkIsReported, checkRecoveredKeyIsCollected),
+    runInOrder(checkSilentNetworkIsReported, checkRecoveredKeyIsCollected, checkSpentCode),
     runInOrder(
       checkTillNeedsPersistentStorage,
       checkAllowedNotificationsOpenTheTill,

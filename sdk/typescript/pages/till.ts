@@ -1,10 +1,12 @@
 import {
   CallError,
+  type CoinUse,
   EncodingError,
   encode,
   formatHex,
   type Invoice,
   invoiceCodec,
+  type Payment,
   paymentCodec,
   type RefusalCode,
   type TapOutcome,
@@ -13,7 +15,6 @@ import {
 } from "@signonce/sdk";
 import { type IDBPDatabase, openDB } from "idb";
 import {
-  CODE_LIFETIME_MILLIS,
   decodeCode,
   drawQrCode,
   formatAmount,
@@ -42,18 +43,22 @@ const TAP_TIMEOUT_MILLIS = 10_000;
 const KEY_CHECK_TIMEOUT_MILLIS = 3_000;
 const KEY_CHECK_INTERVAL_MILLIS = 10_000;
 const INVALID_KEY_TEXT = "That API key is not valid. Copy it again, or ask your acquirer for a new one.";
+const CAUSE_TIMEOUT_MILLIS = 2_000;
+const CONFLICT_TEXTS: Record<CoinUse, string> = {
+  released:
+    "The code has expired, and its money is back in the wallet. Request the payment again, and take the new code within a minute.",
+  spent: "The wallet has spent this money elsewhere. It must go online, and pay a new request.",
+  none: "The code is no longer valid. The wallet must go online, and pay a new request.",
+};
 
 let isSignedOut = false;
 
-function describeFailure(outcome: TapOutcome, requestAgeMillis: number): string {
+function describeFailure(outcome: TapOutcome, coinUse: CoinUse): string {
   switch (outcome.kind === "refused" ? outcome.code : outcome.kind) {
     case "unauthenticated":
       return "This till’s API key is not valid. Ask your acquirer for a new one.";
-    // A wallet's release of an unused code causes this refusal too. No code is older than its request.
     case "conflict":
-      return requestAgeMillis < CODE_LIFETIME_MILLIS
-        ? "The wallet has used this money elsewhere or taken it back. It must go online, and pay a new request."
-        : "The code has expired or is no longer valid. Request the payment again, and take the new code within a minute.";
+      return CONFLICT_TEXTS[coinUse];
     case "lock_expired":
     case "insufficient_votes":
     case "unknown_committee":
@@ -71,6 +76,15 @@ function describeFailure(outcome: TapOutcome, requestAgeMillis: number): string 
       return "The network is busy or unreachable. Request the payment again in a moment.";
     default:
       return "The network has refused the code. Request the payment again.";
+  }
+}
+
+async function fetchConflictCause(terminal: Terminal, payment: Payment): Promise<CoinUse> {
+  try {
+    return await terminal.getCoinUse(payment, CAUSE_TIMEOUT_MILLIS);
+  } catch (error) {
+    if (!(error instanceof CallError)) throw error;
+    return "none";
   }
 }
 
@@ -199,9 +213,9 @@ class TillPage {
         if (outcome.kind === "refused" && outcome.code === "unauthenticated") await signOut(this.terminal);
         if (!this.terminal.isStoragePersistent)
           throw new UserError("Not paid. The browser no longer keeps this till’s data.");
-        throw new UserError(
-          `Not paid. ${describeFailure(outcome, Date.now() - (this.#recentTaps.lastRequest?.timeMillis ?? 0))}`,
-        );
+        const isConflict = outcome.kind === "refused" && outcome.code === "conflict";
+        const coinUse = isConflict ? await fetchConflictCause(this.terminal, payment) : "none";
+        throw new UserError(`Not paid. ${describeFailure(outcome, coinUse)}`);
       }
       await this.#showLastOutcome();
     });

@@ -164,6 +164,14 @@ const FIND_PAYMENT = {
   request: struct({ credential: credentialCodec, paymentId: paymentIdCodec }),
   response: spendCodec,
 };
+const COIN_USES = ["none", "spent", "released"] as const;
+/** What has consumed the coins of a spend on the ledger, apart from that spend itself. */
+export type CoinUse = (typeof COIN_USES)[number];
+const GET_COIN_USE = {
+  id: 495,
+  request: struct({ credential: credentialCodec, signedSpend: signedSpendCodec }),
+  response: enumeration(0, COIN_USES),
+};
 export const RECORD_ACCEPTANCE = { id: 460, request: FIND_PAYMENT.request, response: struct({}), isBackground: true };
 export const FIND_ACCEPTANCE = { ...RECORD_ACCEPTANCE, id: 461 };
 
@@ -351,6 +359,16 @@ export class GatewayClient {
 
   getPaymentStatus(credential: Credential, spend: Spend, deadline: Deadline): Promise<SettlementOutcome> {
     return this.#callUntilFinal(GET_PAYMENT_STATUS, { credential, spend }, deadline);
+  }
+
+  getCoinUse(credential: Credential, { signedSpend }: Payment, deadline: Deadline): Promise<CoinUse> {
+    const askedGateways: Endpoint[] = [];
+    return retryUntil(`gateway method ${GET_COIN_USE.id}`, deadline, () => {
+      const gateway = this.router.selectNextGateway(signedSpend.spend, askedGateways);
+      askedGateways.push(gateway);
+      const timeoutMillis = Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS);
+      return this.transport.call(gateway, GET_COIN_USE, { credential, signedSpend }, timeoutMillis);
+    });
   }
 
   /** Returns `undefined` if the ledger has no payment of the merchant with this ID. */

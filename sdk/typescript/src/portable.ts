@@ -1,6 +1,6 @@
 export { type Codec, decode, EncodingError, encode, formatHex, type Hex, parseHex } from "./codec.js";
 export { verifySignature } from "./crypto.js";
-export type { Refund, SettlementOutcome } from "./gateway.js";
+export type { CoinUse, Refund, SettlementOutcome } from "./gateway.js";
 export { HttpsTransport, type TransportOptions } from "./https-transport.js";
 export {
   type Decision,

@@ -2,6 +2,7 @@ import { platform } from "#platform";
 import { AcceptanceRecorder } from "./acceptance-recorder.js";
 import { bool, decode, encode, enumeration, fixedHex, type Hex, prefixed, string, struct } from "./codec.js";
 import {
+  type CoinUse,
   type Credential,
   GatewayClient,
   type GatewayOptions,
@@ -289,6 +290,11 @@ export class Terminal {
 
   getPaymentStatus(spend: Spend, timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<SettlementOutcome> {
     return this.#gateways.getPaymentStatus(this.#credential, spend, new Deadline(timeoutMillis));
+  }
+
+  /** Gives the cause of a `conflict`: another spend has taken the coins, or the wallet has taken back those of an unused payment. */
+  getCoinUse(payment: Payment, timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<CoinUse> {
+    return this.#gateways.getCoinUse(this.#credential, payment, new Deadline(timeoutMillis));
   }
 
   /** Needs the merchant's own API key. Refunds with equal `spend` and `refundId` take effect once. */

@@ -22,6 +22,7 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** A lookup by payment ID never presents a spend that the shopper has settled under that ID as the tap's. */
@@ -140,7 +141,11 @@ class TapLookupTest {
     /** A home that was never asked answers like one whose idempotency window has passed. */
     @Test
     void tapThatAGatewayHasSettledIsFoundWithoutAnAssignment() {
-        LedgerClient gatewayClient = new LedgerClient(fixture.gatewayMachines.getFirst().getEnvironment(), fixture.directory);
+        LedgerClient gatewayClient = new LedgerClient(
+                fixture.simulation
+                        .addMachine(new Endpoint(fixture.getGateway(0).organization(), "submitter", 1))
+                        .boot(),
+                fixture.directory);
         CallResult<List<Decision>> result = fixture.simulation.await(
                 callback -> gatewayClient.submitCertificates(List.of(fixture.keys.certify(tap, 0, 1, 2)), callback));
         assertThat(result.getOrThrow().getFirst().outcome()).isEqualTo(Outcome.SETTLED);

@@ -63,9 +63,13 @@ class RegisteredTransferTest {
         assertThat(List.of(
                         registerTransfer(spend, proveLock(other), other.ownerKey()),
                         registerTransfer(spend, proveLock(other), own.ownerKey()),
-                        registerTransfer(spend, new ProvenLock(own.lock(), proveLock(other).proof()), own.ownerKey())))
+                        registerTransfer(
+                                spend,
+                                new ProvenLock(own.lock(), proveLock(other).proof()),
+                                own.ownerKey())))
                 .containsOnly(Outcome.UNAUTHORIZED);
-        assertThat(findTransfer(new RegisteredTransferQuery(spend.owner(), spend.paymentId()))).isNull();
+        assertThat(findTransfer(new RegisteredTransferQuery(spend.owner(), spend.paymentId())))
+                .isNull();
     }
 
     private Spend createTransfer(OwnedLock lock, long offset, long nonce) {
@@ -81,11 +85,13 @@ class RegisteredTransferTest {
 
     private ProvenLock proveLock(OwnedLock lock) {
         ledger.awaitConfirmed(ledger.getSealedHeight());
-        return new ProvenLock(lock.lock(), Objects.requireNonNull(ledger.getLock(lock.lock()).proof()));
+        return new ProvenLock(
+                lock.lock(), Objects.requireNonNull(ledger.getLock(lock.lock()).proof()));
     }
 
     private Outcome registerTransfer(Spend spend, ProvenLock lock, SigningKey signerKey) {
-        return ledger.submit(new Operation.RegisterTransfer(spend, lock), signerKey).outcome();
+        return ledger.submit(new Operation.RegisterTransfer(spend, lock), signerKey)
+                .outcome();
     }
 
     private @Nullable Spend findTransfer(RegisteredTransferQuery query) {

@@ -30,6 +30,7 @@ import org.signonce.protocol.access.GrowthReport;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.access.SignedQuery;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
+import org.signonce.protocol.api.gateway.CoinUseRequest;
 import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.GatewayMethods;
@@ -166,6 +167,8 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.PROVE_REVERSALS, spends);
         callMethod(LedgerMethods.GET_SPEND_VERDICTS, List.of(payment.signedSpend()));
         callMethod(GatewayMethods.GET_PENDING_REASONS, List.of(payment.signedSpend()));
+        callMethod(LedgerMethods.GET_COIN_USE, payment.signedSpend());
+        callMethod(GatewayMethods.GET_COIN_USE, new CoinUseRequest(credential, payment.signedSpend()));
         callMethod(LedgerMethods.FIND_CONFLICTS, spends);
         callMethod(
                 OverlapMethods.FIND_OVERLAPS,

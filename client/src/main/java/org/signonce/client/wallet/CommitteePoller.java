@@ -84,10 +84,11 @@ final class CommitteePoller {
     /** Returns the offsets of {@code locks} from each member that answers. */
     CompletableFuture<List<List<Long>>> fetchOffsets(Committee committee, List<HeldLock> locks) {
         List<Hash> lockIds = locks.stream().map(held -> held.id).toList();
-        Predicate<List<Long>> isKnown = report -> IntStream.range(0, locks.size())
-                .allMatch(index -> report.get(index) <= locks.get(index).nextOffset);
+        Predicate<List<Long>> isKnown = report ->
+                IntStream.range(0, locks.size()).allMatch(index -> report.get(index) <= locks.get(index).nextOffset);
         long partitionKey = PartitionKey.compute(state.networkId, committee.id(), state.owner);
-        // If k members have no record above the wallet's offsets, no spend there is certified, so no slow member matters.
+        // If k members have no record above the wallet's offsets, no spend there is certified, so no slow member
+        // matters.
         return this.<List<Long>>askMembers(
                         committee,
                         reports -> reports.stream().allMatch(isKnown) ? Duration.ZERO : GRACE_PERIOD,

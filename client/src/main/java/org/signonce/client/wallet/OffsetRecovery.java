@@ -39,8 +39,8 @@ final class OffsetRecovery {
 
     /** A new lock whose committee has no reachable quorum stays pending until a later call. */
     CompletableFuture<Void> recoverOffsets() {
-        return queryLocks(held -> !held.offsetKnown
-                || ((held.offsetSuspect || state.mayBeOlderCopy) && held.getUnsignedAmount() > 0));
+        return queryLocks(held ->
+                !held.offsetKnown || ((held.offsetSuspect || state.mayBeOlderCopy) && held.getUnsignedAmount() > 0));
     }
 
     /** Finds coins that another store of the key has spent without the ledger. Concurrent calls share one query. */
@@ -64,20 +64,18 @@ final class OffsetRecovery {
 
     private CompletableFuture<Void> queryCommittee(List<HeldLock> locks) {
         Committee committee = committees.getCommittee(locks.getFirst().lock.committeeId());
-        return poller.fetchOffsets(committee, locks)
-                .thenAccept(reports -> {
-                    for (int index = 0; index < locks.size() && reports.size() >= committee.threshold(); index++) {
-                        int lockIndex = index;
-                        List<Long> offsets = reports.stream()
-                                .map(report -> report.get(lockIndex))
-                                .sorted(Comparator.reverseOrder())
-                                .toList();
-                        HeldLock held = locks.get(index);
-                        state.observeOffset(
-                                held, offsets.get(computeRank(committee, offsets.size(), held.offsetKnown) - 1));
-                        held.offsetKnown = true;
-                        held.offsetSuspect = false;
-                    }
-                });
+        return poller.fetchOffsets(committee, locks).thenAccept(reports -> {
+            for (int index = 0; index < locks.size() && reports.size() >= committee.threshold(); index++) {
+                int lockIndex = index;
+                List<Long> offsets = reports.stream()
+                        .map(report -> report.get(lockIndex))
+                        .sorted(Comparator.reverseOrder())
+                        .toList();
+                HeldLock held = locks.get(index);
+                state.observeOffset(held, offsets.get(computeRank(committee, offsets.size(), held.offsetKnown) - 1));
+                held.offsetKnown = true;
+                held.offsetSuspect = false;
+            }
+        });
     }
 }

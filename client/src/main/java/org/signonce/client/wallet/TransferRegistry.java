@@ -41,7 +41,8 @@ final class TransferRegistry {
         if (index == 0) {
             nextSubmission = Futures.delay(context.environment(), Duration.ZERO).thenCompose(_ -> submitQueued());
         }
-        var operation = new Operation.RegisterTransfer(payment.spend(), payment.locks().getFirst());
+        var operation =
+                new Operation.RegisterTransfer(payment.spend(), payment.locks().getFirst());
         queuedOperations.add(SignedOperation.sign(context.store().state.networkId, operation, 0, context.key()));
         return nextSubmission.thenApply(registrations -> registrations.get(index));
     }

@@ -109,6 +109,9 @@ public final class GatewayRpcServer {
                         new PaymentQuery(lookup.credential().merchant(), List.of(), List.of(lookup.paymentId()), true),
                         result -> result.map(PaymentHistory::getSpend).sendTo(responder)));
         network.register(
+                GatewayMethods.GET_COIN_USE,
+                (_, request, responder) -> settlements.getCoinUse(request, result -> result.sendTo(responder)));
+        network.register(
                 GatewayMethods.RECORD_ACCEPTANCE,
                 (_, tap, responder) ->
                         settlements.getAcceptances().recordAcceptance(tap, result -> result.sendTo(responder)));

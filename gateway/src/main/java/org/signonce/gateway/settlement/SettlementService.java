@@ -20,6 +20,7 @@ import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Validation;
+import org.signonce.protocol.api.gateway.CoinUseRequest;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
@@ -27,6 +28,7 @@ import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.CoinUse;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PaymentQuery;
@@ -122,6 +124,31 @@ public final class SettlementService {
      */
     public void findPayment(
             GatewayCredential credential, PaymentQuery query, Consumer<CallResult<PaymentHistory>> callback) {
+        serveQuery(
+                credential,
+                onResult ->
+                        taps.findPayment(credential.merchant(), query, spend -> isVisible(credential, spend), onResult),
+                callback);
+    }
+
+    /** See {@link GatewayMethods#GET_COIN_USE}. */
+    public void getCoinUse(CoinUseRequest request, Consumer<CallResult<CoinUse>> callback) {
+        serveQuery(
+                request.credential(),
+                onResult -> {
+                    if (isVisible(request.credential(), request.signedSpend().spend())) {
+                        ledger.getCoinUse(request.signedSpend(), onResult);
+                    } else {
+                        onResult.accept(new CallResult.Failure<>(
+                                ErrorCode.FORBIDDEN,
+                                "the spend pays another merchant or terminal than the credential names"));
+                    }
+                },
+                callback);
+    }
+
+    private <R> void serveQuery(
+            GatewayCredential credential, Consumer<Consumer<CallResult<R>>> query, Consumer<CallResult<R>> callback) {
         if (!authorizer.canAuthenticate()) {
             callback.accept(new CallResult.Failure<>(ErrorCode.UNAVAILABLE, RefusalCode.UNAVAILABLE.getDescription()));
         } else if (!authorizer.isAuthentic(credential)) {
@@ -130,7 +157,7 @@ public final class SettlementService {
         } else if (!openRequests.tryAcquire(credential.merchant(), MAX_OPEN_REQUESTS)) {
             callback.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, RefusalCode.OVERLOADED.getDescription()));
         } else {
-            taps.findPayment(credential.merchant(), query, spend -> isVisible(credential, spend), result -> {
+            query.accept(result -> {
                 openRequests.release(credential.merchant());
                 callback.accept(result);
             });

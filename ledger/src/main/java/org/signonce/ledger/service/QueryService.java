@@ -18,6 +18,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.api.ledger.CoinUse;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
@@ -144,6 +145,7 @@ public final class QueryService {
         serve(LedgerMethods.GET_OWNER_LOCKS, this::getOwnerLocks);
         serve(LedgerMethods.GET_SPEND_STATUSES, spends -> querySpends(spends, PartitionView::getSpendStatus));
         serve(LedgerMethods.GET_SPEND_DETAILS, spends -> querySpends(spends, PartitionView::getSpendDetails));
+        serveAsync(LedgerMethods.GET_COIN_USE, this::getCoinUse);
         serveAsync(LedgerMethods.GET_SPEND_VERDICTS, this::getSpendVerdicts);
         serve(
                 LedgerMethods.PROVE_REVERSALS,
@@ -292,6 +294,17 @@ public final class QueryService {
         return answerIfLocal(
                 spends.stream().mapToInt(getRouting()::getSpendPartition),
                 () -> DataNotLoaded.mapEach(spends, spend -> query.apply(partition.getView(), spend)));
+    }
+
+    private void getCoinUse(SignedSpend signed, Consumer<CallResult<CoinUse>> reply) {
+        getSpendVerdicts(List.of(signed), CallResult.forwardFailure(reply, verdicts -> {
+            if (verdicts.getFirst() == SpendVerdict.INVALID_SIGNATURE) {
+                reply.accept(new CallResult.Failure<>(
+                        ErrorCode.INVALID_ARGUMENT, RefusalCode.INVALID_SIGNATURE.getDescription()));
+            } else {
+                loader.query(() -> new CallResult.Success<>(partition.getView().getCoinUse(signed.spend())), reply);
+            }
+        }));
     }
 
     private void getSpendVerdicts(List<SignedSpend> spends, Consumer<CallResult<List<SpendVerdict>>> reply) {

@@ -3,6 +3,7 @@ package org.signonce.ledger.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
@@ -14,6 +15,7 @@ import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.CertificateEffect;
 import org.signonce.protocol.api.ledger.ClaimTotals;
+import org.signonce.protocol.api.ledger.CoinUse;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.MovementQuery;
@@ -239,6 +241,24 @@ public final class PartitionView {
             case RETURNED, PARTLY_RETURNED -> SpendVerdict.REVERSED;
             case NONE -> getVerdictFromCoins(spend);
         };
+    }
+
+    /** Requires a valid signature of the owner. */
+    public CoinUse getCoinUse(Spend spend) {
+        List<LockEntry> inputLocks = new ArrayList<>();
+        if (data.spends().resolveInputs(spend, inputLocks) != null) {
+            return CoinUse.NONE;
+        }
+        List<SpendHistory.SpentRange> conflicts = IntStream.range(0, inputLocks.size())
+                .mapToObj(index -> data.spends()
+                        .findOverlaps(inputLocks.get(index), spend.inputs().get(index), Integer.MAX_VALUE))
+                .flatMap(List::stream)
+                .filter(range -> !range.spendId().equals(spend.id()))
+                .toList();
+        if (conflicts.isEmpty()) {
+            return CoinUse.NONE;
+        }
+        return conflicts.stream().allMatch(SpendHistory.SpentRange::isReleased) ? CoinUse.RELEASED : CoinUse.SPENT;
     }
 
     private SpendVerdict getVerdictFromCoins(Spend spend) {

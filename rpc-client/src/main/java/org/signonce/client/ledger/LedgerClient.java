@@ -24,6 +24,7 @@ import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.ClaimTotals;
+import org.signonce.protocol.api.ledger.CoinUse;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.EarlyReversalPage;
 import org.signonce.protocol.api.ledger.Endorsement;
@@ -440,6 +441,11 @@ public final class LedgerClient {
 
     public void getSpendVerdicts(List<SignedSpend> spends, Consumer<CallResult<List<SpendVerdict>>> callback) {
         spendQueries.getSpendVerdicts(spends, callback);
+    }
+
+    /** See {@link LedgerMethods#GET_COIN_USE}. */
+    public void getCoinUse(SignedSpend signed, Consumer<CallResult<CoinUse>> callback) {
+        caller.call(routing.getSpendPartition(signed.spend()), LedgerMethods.GET_COIN_USE, signed, callback);
     }
 
     /** Returns each spend's status, with a verified proof if it is reversed. */

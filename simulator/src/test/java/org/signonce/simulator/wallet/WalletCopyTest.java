@@ -109,7 +109,9 @@ class WalletCopyTest {
     void spendThatLostItsCoinsToTheSameRequestIsNotReportedAsRefused(boolean restarts) {
         Shop.Device copy = shop.copyWallet(original.fundLocks(1_000));
         shop.await(copy.wallet.refresh());
-        Cancellable registrationLoss = shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
+        Cancellable registrationLoss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
         Transfer first = sendOrder(original, 400);
         shop.runBatches(15);
         registrationLoss.cancel();

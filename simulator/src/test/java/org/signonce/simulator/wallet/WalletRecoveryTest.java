@@ -258,7 +258,8 @@ class WalletRecoveryTest {
         shop.await(second.wallet.refresh());
         first.payAccepted(100);
         // Otherwise the transfer skips the coins of the tap.
-        Cancellable loss = shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(GuarantorMethods.GET_OFFSETS));
+        Cancellable loss =
+                shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(GuarantorMethods.GET_OFFSETS));
 
         assertThatThrownBy(() -> shop.await(second.wallet.send(shop.credential.merchant(), 800, "gift")))
                 .extracting("code")

@@ -72,7 +72,12 @@ class WalletScenarioTest {
                         .as(step.toString())
                         .containsExactly(step.get("expected").asText());
             case "send_concurrently" ->
-                assertThat(sendTransfers(step.get("wallets").valueStream().map(JsonNode::asText).toList(), step))
+                assertThat(sendTransfers(
+                                step.get("wallets")
+                                        .valueStream()
+                                        .map(JsonNode::asText)
+                                        .toList(),
+                                step))
                         .as(step.toString())
                         .containsOnlyOnce("accepted");
             case "tap" -> getDevice(name).payAccepted(amount);
@@ -113,9 +118,13 @@ class WalletScenarioTest {
         shop.runBatches(1);
         String requestId = step.get("request_id").asText();
         List<CompletableFuture<Transfer>> transfers = walletNames.stream()
-                .map(name -> getDevice(name).wallet.send(shop.credential.merchant(), step.get("amount").asLong(), requestId))
+                .map(name -> getDevice(name)
+                        .wallet
+                        .send(shop.credential.merchant(), step.get("amount").asLong(), requestId))
                 .toList();
-        return transfers.stream().map(transfer -> awaitOutcome(transfer, requestId)).toList();
+        return transfers.stream()
+                .map(transfer -> awaitOutcome(transfer, requestId))
+                .toList();
     }
 
     private String awaitOutcome(CompletableFuture<Transfer> future, String requestId) {

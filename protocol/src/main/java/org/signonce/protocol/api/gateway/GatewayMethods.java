@@ -8,6 +8,7 @@ import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
+import org.signonce.protocol.api.ledger.CoinUse;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -88,6 +89,14 @@ public final class GatewayMethods {
      */
     public static final Method<PaymentLookup, Spend> FIND_PAYMENT = new Method<>(
             441, "gateway.find_payment", Access.PUBLIC, Codec.of(PaymentLookup::readFrom), Codec.of(Spend::readFrom));
+
+    /** Gives the cause of a {@code CONFLICT}, also after the tap's reversal. */
+    public static final Method<CoinUseRequest, CoinUse> GET_COIN_USE = new Method<>(
+            495,
+            "gateway.get_coin_use",
+            Access.PUBLIC,
+            Codec.of(CoinUseRequest::readFrom),
+            Codec.of(CoinUse::readFrom));
 
     /** Notes on the ledger that the terminal has accepted this tap, so that an outdated copy of its store does not reverse it. */
     public static final Method<PaymentLookup, Empty> RECORD_ACCEPTANCE = new Method<>(

@@ -204,6 +204,10 @@ public final class LedgerMethods {
     public static final Method<MovementQuery, FundingPage> READ_FUNDINGS =
             define(359, "read_fundings", Codec.of(MovementQuery::readFrom), Codec.of(FundingPage::readFrom));
 
+    /** Fails with {@code INVALID_ARGUMENT} unless the owner has signed the spend, so that nobody can probe a lock. */
+    public static final Method<SignedSpend, CoinUse> GET_COIN_USE =
+            define(367, "get_coin_use", Codec.of(SignedSpend::readFrom), Codec.of(CoinUse::readFrom));
+
     /** Fails with {@code NOT_FOUND} if no transfer is registered. */
     public static final Method<RegisteredTransferQuery, Spend> GET_REGISTERED_TRANSFER = define(
             399, "get_registered_transfer", Codec.of(RegisteredTransferQuery::readFrom), Codec.of(Spend::readFrom));
