@@ -82,12 +82,7 @@ public final class VoteRoundBenchmark implements Environment, Network {
     }
 
     private void runPasses(int batchSize) {
-        NetworkDirectory directory = new GatewayFixture(1, Map.of(), 1, keys).directory;
-        for (NetworkDirectory.Operator operator : directory.operators()) {
-            int member = keys.committee.operators().indexOf(operator.key());
-            keysByOrganization.put(operator.organization(), keys.operatorKeys.get(member));
-        }
-        Receiver receiver = new Receiver(this, directory, ReceiverOptions.DEFAULTS);
+        Receiver receiver = new Receiver(this, createDirectory(), ReceiverOptions.DEFAULTS);
         List<Request> requests = new ArrayList<>();
         for (int index = 0; index < PAYMENT_COUNT; index++) {
             SigningKey owner = keys.createKey();
@@ -117,6 +112,24 @@ public final class VoteRoundBenchmark implements Environment, Network {
                     workerNanos / 1e3 / certifiedCount,
                     sentByteCount / certifiedCount);
         }
+    }
+
+    private NetworkDirectory createDirectory() {
+        List<NetworkDirectory.Operator> operators = new ArrayList<>();
+        for (SigningKey key : keys.operatorKeys) {
+            String organization = "operator-" + operators.size();
+            keysByOrganization.put(organization, key);
+            operators.add(new NetworkDirectory.Operator(
+                    organization, key.getPublicKey(), List.of(new Endpoint(organization, "node", 7000))));
+        }
+        return new NetworkDirectory(
+                keys.parameters,
+                List.of(),
+                operators,
+                List.of(keys.committee),
+                List.of(new NetworkDirectory.LedgerPartition(new Endpoint("ledger", "node", 7000), null)),
+                List.of(new NetworkDirectory.GatewayGroup(List.of(new Endpoint("acquirer", "node", 7000)))),
+                List.of(new NetworkDirectory.WatchtowerGroup(List.of(new Endpoint("watchtower", "node", 7000)))));
     }
 
     private static long readCpuNanos() {

@@ -1,5 +1,6 @@
 package org.signonce.protocol;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
@@ -59,6 +60,16 @@ public final class SignedRoot {
             valid = result;
         }
         return result;
+    }
+
+    /** Verifies {@code roots} as one batch. {@link #verify} then returns each result at once. */
+    public static void verifyAll(List<SignedRoot> roots) {
+        SignatureBatch batch = new SignatureBatch();
+        roots.forEach(root -> root.addTo(batch));
+        boolean[] valid = batch.verify();
+        for (int index = 0; index < valid.length; index++) {
+            roots.get(index).setValid(valid[index]);
+        }
     }
 
     /** Returns the operator's index in {@code committee}, or -1. The votes of one root share the search. */

@@ -3,9 +3,9 @@ package org.signonce.client.receiver;
 import java.time.Duration;
 
 /**
- * How long the rounds of one committee wait for an operator before they ask another. The delay grows after a needless hedge,
+ * How long the rounds of one committee wait for their last operators before they ask others. The delay grows after a needless hedge,
  * which the operators that were asked first outran, and shrinks after any other round. It settles where about 2% of the rounds
- * hedge needlessly. An overload, in which every operator is slow, therefore raises it, and an operator that stalls does not.
+ * hedge needlessly. An overload, in which all latencies vary, therefore raises it, and an operator that stalls does not.
  */
 final class HedgeDelay {
     private static final double GROWTH = 1.25;
@@ -26,7 +26,7 @@ final class HedgeDelay {
     }
 
     /**
-     * Records a round that was certified after {@code latencyMillis}.
+     * Records a round that was certified {@code latencyMillis} after its delay started.
      *
      * @param usedDelay the delay with which the round started, so that concurrent rounds raise the delay only once
      */

@@ -9,7 +9,7 @@ import org.signonce.runtime.rpc.Endpoint;
  * How a receiver asks for votes.
  *
  * @param askAllGuarantors whether every operator is asked at once; otherwise the fastest quorum is asked first
- * @param minHedgeDelayMillis the least wait for that quorum before the other operators are asked
+ * @param minHedgeDelayMillis the least wait for the rest of that quorum, once other operators could replace it
  * @param maxHedgeDelayMillis the longest such wait, which doubles while the usual latency is near it
  * @param trustedGateways gateways of the same acquirer, whose time bound is used while the ledger is unreachable
  * @param minQuorumOverlap the receiver's own floor on a committee's 2k - n
@@ -20,7 +20,7 @@ public record ReceiverOptions(
         int maxHedgeDelayMillis,
         List<Endpoint> trustedGateways,
         int minQuorumOverlap) {
-    public static final ReceiverOptions DEFAULTS = new ReceiverOptions(false, 20, 150, List.of(), 1);
+    public static final ReceiverOptions DEFAULTS = new ReceiverOptions(false, 10, 150, List.of(), 1);
 
     public ReceiverOptions {
         Arguments.requirePositive("minHedgeDelayMillis", minHedgeDelayMillis);

@@ -16,6 +16,7 @@ import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.Cancellable;
@@ -40,8 +41,8 @@ final class VoteRound<T extends CertificateRequest> {
     /** Votes wait this long for the rest of their round, so that each spend is normally reported once. */
     private static final Duration REPORT_DELAY = Duration.ofMillis(100);
 
-    /** Fewer signatures cost the event loop less than {@link Environment#MIN_OFFLOADED_ITEMS} microseconds. */
-    private static final int MIN_OFFLOADED_ROOTS = 12;
+    /** Fewer roots are verified faster one by one, and cost the event loop less than a hand-over to a worker delays them. */
+    private static final int MIN_OFFLOADED_ROOTS = 8;
 
     private final Context context;
     private final Environment environment;
@@ -267,7 +268,7 @@ final class VoteRound<T extends CertificateRequest> {
             askForShortfall(rule, memberCountsToAsk);
             // A saturated member fails at once.
             advanceRound();
-        } else if (!unverifiedVotes.isEmpty() && (needsVerification || undecidedCount == 0)) {
+        } else if (!unverifiedVotes.isEmpty() && (needsVerification || openCallCount == 0)) {
             verifyVotes();
         } else {
             finishStep();
@@ -302,8 +303,8 @@ final class VoteRound<T extends CertificateRequest> {
         runningVerificationCount++;
         environment.offload(
                 () -> {
-                    // Each root remembers its result.
-                    verified.forEach(answer -> answer.votes.root().verify());
+                    SignedRoot.verifyAll(
+                            verified.stream().map(answer -> answer.votes.root()).toList());
                     return verified;
                 },
                 _ -> {
