@@ -58,6 +58,7 @@ final class ClusterMonitor implements AutoCloseable {
     private final Map<String, Poller<OperatorStatus>> operatorPollers = new HashMap<>();
     private final Map<String, OperatorAdmin> admins = new ConcurrentHashMap<>();
     private final Deque<Snapshot.Sample> samples = new ArrayDeque<>();
+    private final OperatorLatencies operatorLatencies = new OperatorLatencies();
     private final Set<PublicKey> accusedOperatorKeys = ConcurrentHashMap.newKeySet();
     private final DoubleSpendCounter doubleSpends = new DoubleSpendCounter();
     private final OperationHistory operationHistory = new OperationHistory();
@@ -206,6 +207,11 @@ final class ClusterMonitor implements AutoCloseable {
                 .map(Poller::getValue)
                 .filter(Objects::nonNull)
                 .toList();
+        operatorLatencies.recordSample(
+                System.currentTimeMillis(),
+                intervals.stream()
+                        .map(GatewayActivity.Interval::requestsByOperator)
+                        .toList());
         samples.addLast(new Snapshot.Sample(
                 System.currentTimeMillis(),
                 intervals.isEmpty() ? null : GatewayActivity.sumIntervals(intervals),
@@ -242,6 +248,7 @@ final class ClusterMonitor implements AutoCloseable {
                     ledger.getBatchAgeSeconds(),
                     network.parameters().batchIntervalMillis());
             diagnosis.checkOperators(operators, committees);
+            diagnosis.checkOperatorLatencies(operatorLatencies.computeMeanMillis(), operators);
             diagnosis.checkNodes(nodes);
             incidents.recordProblems(diagnosis.listProblems(), System.currentTimeMillis());
         }

@@ -22,6 +22,7 @@ final class Diagnosis {
 
     private static final double MAX_BACKLOG_AGE_SECONDS = 60;
     private static final double MIN_FAILED_COUNT = 3;
+    private static final double MIN_OPERATOR_EXCESS_MILLIS = 100;
     private static final int DEGRADED_PERCENT = 1;
     private static final int FAILING_PERCENT = 50;
 
@@ -89,6 +90,26 @@ final class Diagnosis {
                 addProblem(operator.name(), "shard", Health.DEGRADED, "a shard has too few members to sign");
             }
         }
+    }
+
+    /** Names each operator that is far slower than the median one, unless its own state explains that. */
+    void checkOperatorLatencies(Map<String, Double> meanMillisByOperator, List<OperatorView> operators) {
+        List<Double> sortedMillis =
+                meanMillisByOperator.values().stream().sorted().toList();
+        meanMillisByOperator.forEach((name, meanMillis) -> {
+            double medianMillis = sortedMillis.get((sortedMillis.size() - 1) / 2);
+            if (meanMillis >= Math.max(2 * medianMillis, medianMillis + MIN_OPERATOR_EXCESS_MILLIS)
+                    && operators.stream()
+                            .noneMatch(
+                                    operator -> operator.name().equals(name) && operator.health() == Health.FAILED)) {
+                addProblem(
+                        name,
+                        "slow",
+                        Health.DEGRADED,
+                        "slow: its votes take %.0f ms, and those of the median operator %.0f ms"
+                                .formatted(meanMillis, medianMillis));
+            }
+        });
     }
 
     void checkLedger(List<Integer> silentPartitions, double batchAgeSeconds, long batchIntervalMillis) {

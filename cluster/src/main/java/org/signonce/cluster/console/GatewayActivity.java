@@ -36,6 +36,7 @@ final class GatewayActivity {
      * What one gateway did between two pages.
      *
      * @param latencyBuckets acceptances per second within each latency bound in seconds, cumulative
+     * @param requestsByOperator the vote requests that ended
      */
     record Interval(
             double accepted,
@@ -43,7 +44,8 @@ final class GatewayActivity {
             Map<String, Double> failuresByCode,
             double admitPercent,
             double backlogAgeSeconds,
-            SortedMap<Double, Double> latencyBuckets) {}
+            SortedMap<Double, Double> latencyBuckets,
+            Map<String, OperatorLatencies.Requests> requestsByOperator) {}
 
     /**
      * The sum over gateways.
@@ -110,12 +112,15 @@ final class GatewayActivity {
         double conflicts = 0;
         Map<String, Double> failures = new TreeMap<>();
         SortedMap<Double, Double> buckets = new TreeMap<>();
+        Map<String, OperatorLatencies.Requests> requests = new HashMap<>();
         for (Map.Entry<String, Double> entry : current.entrySet()) {
             String name = entry.getKey();
             double rate = (entry.getValue() - previous.getOrDefault(name, 0.0)) / elapsedSeconds;
             Matcher bucket = LATENCY_BUCKET.matcher(name);
             if (bucket.matches()) {
                 buckets.put(parseNumber(bucket.group(1)), rate);
+            } else if (name.startsWith(OperatorLatencies.METRIC_PREFIX)) {
+                OperatorLatencies.addRate(requests, name, rate);
             } else if (name.startsWith(PAYMENTS)) {
                 if (name.contains("status=\"accepted\"")) {
                     accepted += rate;
@@ -136,7 +141,8 @@ final class GatewayActivity {
                 failures,
                 current.getOrDefault(ADMIT_PERCENT, 100.0),
                 current.getOrDefault(BACKLOG_AGE, 0.0),
-                buckets);
+                buckets,
+                requests);
     }
 
     /** Interpolates within a bucket, as Prometheus' {@code histogram_quantile} does. */
@@ -161,10 +167,13 @@ final class GatewayActivity {
 
     private static Map<String, Double> parseSeries(String page) {
         Map<String, Double> series = new HashMap<>();
-        page.lines().filter(line -> line.startsWith("signonce_gateway_")).forEach(line -> {
-            int separatorIndex = line.lastIndexOf(' ');
-            series.put(line.substring(0, separatorIndex), parseNumber(line.substring(separatorIndex + 1)));
-        });
+        page.lines()
+                .filter(line -> line.startsWith("signonce_gateway_")
+                        || (line.startsWith(OperatorLatencies.METRIC_PREFIX) && !line.contains("_bucket{")))
+                .forEach(line -> {
+                    int separatorIndex = line.lastIndexOf(' ');
+                    series.put(line.substring(0, separatorIndex), parseNumber(line.substring(separatorIndex + 1)));
+                });
         return series;
     }
 
