@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,17 +31,20 @@ import org.signonce.runtime.config.Json;
 
 /**
  * A terminal that follows "What a terminal must do" in docs/integration-guide.md. It uses one gateway until that one does
- * not answer. One that ignores advice retries after a fixed short delay, without backoff or {@code Retry-After}, and never
+ * not answer or is unavailable. One that ignores advice retries after a fixed short delay, without backoff or {@code Retry-After}, and never
  * refuses a tap.
  */
 final class HttpTerminal implements SeparateTerminal {
     private static final Duration FIXED_RETRY_DELAY = Duration.ofMillis(10);
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(150);
     private static final Duration INITIAL_BACKOFF = Duration.ofMillis(50);
     private static final Duration MAX_BACKOFF = Duration.ofSeconds(5);
     private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(1);
     private static final Duration REVERSAL_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_REVERSAL_BATCH_SIZE = 64;
     private static final long MAX_TIMEOUT_MILLIS = 10_000;
+    private static final Set<String> UNAVAILABLE_CODES =
+            Set.of(RefusalCode.UNAVAILABLE.getExternalName(), RefusalCode.NO_TIME_BOUND.getExternalName());
     private static final Map<String, RefusalCode> REFUSALS_BY_NAME =
             Arrays.stream(RefusalCode.values()).collect(Collectors.toMap(RefusalCode::getExternalName, code -> code));
 
@@ -120,7 +125,7 @@ final class HttpTerminal implements SeparateTerminal {
             if (!links.get(linkIndex).isBusy()) {
                 links.get(linkIndex).setFollowedPercent(throttle.getAdmitPercent());
                 links.get(linkIndex).post(path, json, timeout, response -> {
-                    if (response.equals(HttpLink.Response.NONE) && linkIndex == preferredLinkIndex) {
+                    if (isGatewayUnavailable(response) && linkIndex == preferredLinkIndex) {
                         preferredLinkIndex = (linkIndex + 1) % links.size();
                     }
                     callback.accept(response);
@@ -176,6 +181,13 @@ final class HttpTerminal implements SeparateTerminal {
         listener.onReversalFinished(submission.payment.signedSpend(), isReversed);
     }
 
+    private static boolean isGatewayUnavailable(HttpLink.Response response) {
+        return response.equals(HttpLink.Response.NONE)
+                || (response.status() == 503
+                        && UNAVAILABLE_CODES.contains(
+                                parseError(response).path("code").asText()));
+    }
+
     private static boolean isReversalDone(HttpLink.Response response) {
         return switch (response.status()) {
             case 200, 402, 413 -> true;
@@ -212,6 +224,7 @@ final class HttpTerminal implements SeparateTerminal {
         private @Nullable RefusalCode lastRefusal;
         private final long submitNanos = environment.getMonotonicNanos();
         private long sendNanos;
+        private int requestCount;
         private boolean isLogged;
         private boolean isDecided;
 
@@ -256,7 +269,7 @@ final class HttpTerminal implements SeparateTerminal {
             if (timeoutMillis <= 0) {
                 return;
             }
-            scheduleRetry(silenceTimeout);
+            scheduleRetry(requestCount++ == 0 ? Collections.min(List.of(HEDGE_DELAY, silenceTimeout)) : silenceTimeout);
             post(
                     "/v1/payments",
                     formatBody(",\"amount\":" + invoice.amount() + ",\"timeout_millis\":" + timeoutMillis),
@@ -300,7 +313,8 @@ final class HttpTerminal implements SeparateTerminal {
                     return;
                 }
             }
-            scheduleRetry(getRetryDelay(backoff, response));
+            boolean hasUntriedGateway = isGatewayUnavailable(response) && requestCount < links.size();
+            scheduleRetry(hasUntriedGateway ? Duration.ZERO : getRetryDelay(backoff, response));
         }
 
         private void scheduleRetry(Duration delay) {

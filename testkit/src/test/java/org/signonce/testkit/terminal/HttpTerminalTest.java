@@ -53,6 +53,18 @@ class HttpTerminalTest {
     }
 
     @Test
+    void repeatsAPaymentAtAnotherGatewayWhileTheFirstIsSilentOrUnavailable() throws InterruptedException {
+        submitTap(false, Duration.ofMinutes(10));
+
+        Request silent = takeNext(requests);
+        Request unavailable = respondToNext(createError(503, "unavailable", true, Duration.ofMinutes(10)));
+        respondToNext(OK);
+
+        assertThat(takeNext(fixture.results).isAccepted()).isTrue();
+        assertThat(unavailable.link()).isNotSameAs(silent.link());
+    }
+
+    @Test
     void reversesARefusedTapByItsPaymentIdUntilTheReversalIsFinal() throws InterruptedException {
         submitTap(false, LONG_TIMEOUT);
         Request payment = respondToNext(createError(402, "conflict", false, Duration.ZERO));
