@@ -1,4 +1,5 @@
 import type { Hex } from "./codec.js";
+import type { RoundTrips } from "./hedge-policy.js";
 import type { Network, Partitioned } from "./network.js";
 import type { PaymentId } from "./objects.js";
 import { selectHomeGroup } from "./payment-id-home.js";
@@ -194,6 +195,14 @@ export class GatewayRouter {
     this.#isProbingAll = false;
     this.#selectNearest();
     return this.#links.filter(({ state }) => state !== "down").length;
+  }
+
+  getRoundTrips(firstGateway: Endpoint | undefined): RoundTrips {
+    const getKnownMillis = (link: Link) => (link.sampleCount === 0 ? 0 : link.roundTripMillis);
+    return {
+      firstMillis: firstGateway === undefined ? 0 : getKnownMillis(this.#getLink(firstGateway)),
+      maxMillis: Math.max(...this.#listKeptLinks().map(getKnownMillis)),
+    };
   }
 
   recordAnswer(gateway: Endpoint): void {

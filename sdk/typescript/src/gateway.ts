@@ -15,6 +15,7 @@ import {
 } from "./codec.js";
 import { hashCodec, keyCodec, signatureCodec } from "./crypto.js";
 import { GatewayRouter, KEPT_GATEWAYS } from "./gateway-router.js";
+import { HedgePolicy } from "./hedge-policy.js";
 import type { Network } from "./network.js";
 import {
   amountCodec,
@@ -187,13 +188,10 @@ export function parseCredential(apiKey: string): Credential {
   return credential;
 }
 
-/** Up to this share of the least hedge delay, a latency does not postpone the hedge. */
-const USUAL_SHARE_OF_HEDGE_DELAY = 0.8;
-
 export type GatewayOptions = {
   /** The organization whose gateways to use. A terminal needs it if the network has several. A wallet's default is the first. */
   acquirer?: string;
-  /** The least silence after which a payment also goes to a second gateway. Default: 150. */
+  /** The usual silence after which a payment also goes to a second gateway. Default: 150. */
   hedgeDelayMillis?: number;
 };
 
@@ -211,8 +209,7 @@ export class GatewayClient {
   readonly router: GatewayRouter;
   readonly #throttle = new TapThrottle();
   readonly #failedReleaseGateways: Endpoint[] = [];
-  #lastLatencyMillis = 0;
-  #isLatencyFromOverload = false;
+  readonly #hedgePolicy: HedgePolicy;
   #isLastPaymentAccepted = false;
   #lastSpend: Spend | undefined;
 
@@ -221,6 +218,7 @@ export class GatewayClient {
     readonly transport: Transport,
     readonly options: GatewayOptions,
   ) {
+    this.#hedgePolicy = new HedgePolicy(options.hedgeDelayMillis ?? 150);
     this.router = new GatewayRouter(network, options.acquirer, {
       sendProbe: (gateway, isBackground) =>
         transport.call(gateway, { ...SUBMIT_PAYMENTS, isBackground }, [], PROBE_TIMEOUT_MILLIS),
@@ -244,17 +242,6 @@ export class GatewayClient {
   }
 
   /**
-   * The hedge needs the rest of the deadline, so it starts at the least delay if payments usually end before that.
-   * Otherwise twice the last latency suits distant sites, and suspends hedging in an overload.
-   */
-  #computeHedgeDelayMillis(minHedgeDelayMillis: number): number {
-    const endsBeforeHedge = this.#lastLatencyMillis <= USUAL_SHARE_OF_HEDGE_DELAY * minHedgeDelayMillis;
-    return endsBeforeHedge && !this.#throttle.needsAdvice
-      ? minHedgeDelayMillis
-      : Math.max(minHedgeDelayMillis, 2 * this.#lastLatencyMillis);
-  }
-
-  /**
    * Asks the best gateway, another at once if that is unavailable, and one more if it is silent. A refusal for
    * overload triggers a tap's hedge, but not after a failed tap, when it would add to the overload.
    * Returns `accepted` only before `deadline`. No other outcome rules out that another gateway has accepted.
@@ -263,9 +250,9 @@ export class GatewayClient {
   submitPayment(request: PaymentRequest, deadline: Deadline): Promise<PaymentOutcome> {
     const { spend } = request.payment.signedSpend;
     const isTap = request.credential !== undefined;
-    const minHedgeDelayMillis = this.options.hedgeDelayMillis ?? 150;
-    const silenceStartMillis = performance.now() + minHedgeDelayMillis / 3;
-    const canDetectSilence = isTap && deadline.remainingMillis > minHedgeDelayMillis;
+    const { defaultDelayMillis } = this.#hedgePolicy;
+    const silenceStartMillis = performance.now() + defaultDelayMillis / 3;
+    const canDetectSilence = isTap && deadline.remainingMillis > defaultDelayMillis;
     const askedGateways: Endpoint[] = [];
     const timers: NodeJS.Timeout[] = [];
     let activeCount = 0;
@@ -312,10 +299,14 @@ export class GatewayClient {
         const sentMillis = performance.now();
         this.#askGateway(gateway, request, deadline).then(
           (outcome) => {
+            const latencyMillis = performance.now() - sentMillis;
+            if (isTap && outcome.kind === "accepted") {
+              if (askedGateways.length === 1) this.#hedgePolicy.recordUsualLatency(latencyMillis);
+              else if (gateway !== askedGateways[0]) this.#hedgePolicy.recordHedgeAcceptance(latencyMillis);
+            }
             if (isTap && hasCode(outcome, "unavailable", "no_time_bound")) this.router.recordUnavailable(gateway);
             // The latency of an overtaken gateway would end the hedging that has just saved a payment.
-            else if (isTap && result?.kind !== "accepted")
-              this.#recordLatency(outcome, performance.now() - sentMillis, deadline);
+            else if (isTap && result?.kind !== "accepted") this.#recordLatency(outcome, latencyMillis, deadline);
             handleOutcome(gateway, outcome);
             // Only a failed tap counts: an attempt also fails when another wins.
             if (isTap && result !== undefined && (isTimeout(result) || hasCode(result, "overloaded")))
@@ -328,12 +319,19 @@ export class GatewayClient {
         );
       };
       if (deadline.remainingMillis === 0) return finishAtDeadline();
-      if (this.#isLatencyFromOverload && !this.#throttle.needsAdvice) this.#lastLatencyMillis = 0;
+      startAttempt();
+      const hedgeDelayMillis = this.#hedgePolicy.computeDelayMillis(
+        this.router.getRoundTrips(askedGateways[0]),
+        deadline.remainingMillis,
+        this.#throttle.needsAdvice,
+      );
       timers.push(
         setTimeout(finishAtDeadline, deadline.remainingMillis),
-        setTimeout(startHedge, this.#computeHedgeDelayMillis(minHedgeDelayMillis)),
+        setTimeout(() => {
+          if (!isHedged) this.#hedgePolicy.recordHedgeStart();
+          startHedge();
+        }, hedgeDelayMillis),
       );
-      startAttempt();
     }).finally(() => {
       for (const timer of timers) clearTimeout(timer);
     });
@@ -412,12 +410,11 @@ export class GatewayClient {
 
   #recordLatency(outcome: PaymentOutcome, latencyMillis: number, deadline: Deadline): void {
     if (deadline.remainingMillis === 0) return;
-    this.#isLatencyFromOverload = this.#throttle.needsAdvice;
-    // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times out.
-    this.#lastLatencyMillis = isTimeout(outcome) ? this.#lastLatencyMillis / 2 : latencyMillis;
+    const isOverloaded = this.#throttle.needsAdvice;
     // A refusal is fast. As a latency, it would hedge each payment that an overloaded gateway admits.
-    if (hasCode(outcome, "overloaded") && this.#isLatencyFromOverload)
-      this.#lastLatencyMillis += deadline.remainingMillis;
+    const extraMillis = hasCode(outcome, "overloaded") && isOverloaded ? deadline.remainingMillis : 0;
+    if (isTimeout(outcome)) this.#hedgePolicy.recordTimeout(isOverloaded);
+    else this.#hedgePolicy.recordLatency(latencyMillis + extraMillis, isOverloaded);
   }
 
   async #sendPayments(gateway: Endpoint, payments: PaymentRequest[], timeoutMillis: number) {

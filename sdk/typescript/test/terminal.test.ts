@@ -271,6 +271,25 @@ test("hedging resumes once an overload has ended", async (context) => {
   assert.deepEqual(await submitTap(terminal, { timeoutMillis: 10_000 }), ACCEPTED);
 });
 
+test("a gateway that is slower than the others does not end hedging", async (context) => {
+  const replies: (() => unknown)[] = [];
+  const { terminal } = await openTerminal(context, { [SUBMIT]: () => replies.shift()?.() }, createDirectory(), 1);
+  let nowMillis = performance.now();
+  context.mock.method(performance, "now", () => nowMillis);
+  const acceptSlowly = () => {
+    nowMillis += 20_000;
+    return [ACCEPTED];
+  };
+  replies.push(
+    acceptSlowly,
+    () => new Promise(() => {}),
+    () => [ACCEPTED],
+  );
+  await submitTap(terminal, { timeoutMillis: 50_000 });
+
+  assert.deepEqual(await submitTap(terminal, { timeoutMillis: 10_000 }), ACCEPTED);
+});
+
 test("the late answer of an overtaken gateway does not end hedging", async (context) => {
   const replies: (() => unknown)[] = [];
   const { terminal } = await openTerminal(context, { [SUBMIT]: () => replies.shift()?.() }, createDirectory(), 1);

@@ -29,9 +29,6 @@ public final class PaymentDispatcher {
     /** A reply this long after the deadline decides nothing, but still carries advice and shows that the gateway is alive. */
     private static final long LATE_REPLY_MILLIS = 1_000;
 
-    /** Up to this share of the least hedge delay, a latency does not postpone the hedge. See journal/hedge-within-the-deadline.md. */
-    private static final double USUAL_SHARE_OF_HEDGE_DELAY = 0.8;
-
     private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(600);
     private static final int RENEWALS_PER_TAP = 4;
 
@@ -39,10 +36,9 @@ public final class PaymentDispatcher {
     private final GatewayRouter router;
     private final GatewayClient client;
     private final TapThrottle throttle;
-    private final long minHedgeDelayMillis;
+    private final HedgePolicy hedgePolicy;
+    private final long hedgeDelayMillis;
     private final SequencedMap<GatewayLink, Call> unsentCalls = new LinkedHashMap<>();
-    private long lastLatencyMillis;
-    private boolean isLatencyFromOverload;
     private long lastPartitionKey;
     private boolean isLastPaymentAccepted;
     private int remainingRenewalCount;
@@ -84,12 +80,13 @@ public final class PaymentDispatcher {
         }
     }
 
-    public PaymentDispatcher(Environment environment, GatewayRouter router, long minHedgeDelayMillis) {
+    public PaymentDispatcher(Environment environment, GatewayRouter router, long hedgeDelayMillis) {
         this.environment = environment;
         this.router = router;
         this.client = new GatewayClient(environment, 2 * REPLY_MARGIN_MILLIS + LATE_REPLY_MILLIS);
         this.throttle = new TapThrottle(environment);
-        this.minHedgeDelayMillis = minHedgeDelayMillis;
+        this.hedgePolicy = new HedgePolicy(environment, router, hedgeDelayMillis);
+        this.hedgeDelayMillis = hedgeDelayMillis;
     }
 
     /** Decides whether to take one more tap: not while no gateway answers, and in an overload only the advised share. */
@@ -166,34 +163,24 @@ public final class PaymentDispatcher {
         }
     }
 
-    /**
-     * The hedge needs the rest of the deadline, so it starts at the least delay if payments usually end before that. Otherwise
-     * twice the last latency suits distant sites, and suspends hedging in an overload.
-     */
-    private long computeHedgeDelayMillis() {
-        if (isLatencyFromOverload && !throttle.needsAdvice()) {
-            lastLatencyMillis = 0;
+    private void recordLatency(Dispatch dispatch, GatewayLink link, PaymentOutcome outcome, long latencyMillis) {
+        if (outcome.isAccepted() && dispatch.gateways.size() == 1) {
+            hedgePolicy.recordUsualLatency(latencyMillis);
+        } else if (outcome.isAccepted() && !link.endpoint.equals(dispatch.gateways.getFirst())) {
+            hedgePolicy.recordHedgeAcceptance(latencyMillis);
         }
-        boolean endsBeforeHedge = lastLatencyMillis <= USUAL_SHARE_OF_HEDGE_DELAY * minHedgeDelayMillis;
-        return endsBeforeHedge && !throttle.needsAdvice()
-                ? minHedgeDelayMillis
-                : Math.max(minHedgeDelayMillis, 2 * lastLatencyMillis);
-    }
-
-    private void recordLatency(Dispatch dispatch, PaymentOutcome outcome, long latencyMillis) {
         if (dispatch.isAccepted) {
             // The latency of an overtaken gateway would end the hedging that has just saved a payment.
             return;
         }
-        isLatencyFromOverload = throttle.needsAdvice();
+        boolean isOverloaded = throttle.needsAdvice();
         if (isTimeout(outcome)) {
-            // A timeout measures the deadline. As a latency, it would end hedging past a gateway that always times out.
-            lastLatencyMillis /= 2;
-        } else if (outcome.refusal() == RefusalCode.OVERLOADED && isLatencyFromOverload) {
+            hedgePolicy.recordTimeout(isOverloaded);
+        } else if (outcome.refusal() == RefusalCode.OVERLOADED && isOverloaded) {
             // A refusal is fast. As a latency, it would hedge each payment that an overloaded gateway admits.
-            lastLatencyMillis = dispatch.deadlineMillis - dispatch.startMillis;
+            hedgePolicy.recordLatency(dispatch.deadlineMillis - dispatch.startMillis, true);
         } else {
-            lastLatencyMillis = latencyMillis;
+            hedgePolicy.recordLatency(latencyMillis, isOverloaded);
         }
     }
 
@@ -204,12 +191,12 @@ public final class PaymentDispatcher {
     /** Reports those of the first {@code attemptCount} gateways of {@code dispatch} that have been silent. */
     private void recordSilence(Dispatch dispatch, int attemptCount) {
         for (int index = 0; index < attemptCount; index++) {
-            router.getLink(dispatch.gateways.get(index)).recordSilence(dispatch.startMillis + minHedgeDelayMillis / 3);
+            router.getLink(dispatch.gateways.get(index)).recordSilence(dispatch.startMillis + hedgeDelayMillis / 3);
         }
     }
 
     private void finishAtDeadline(Dispatch dispatch) {
-        if (dispatch.deadlineMillis - dispatch.startMillis > minHedgeDelayMillis) {
+        if (dispatch.deadlineMillis - dispatch.startMillis > hedgeDelayMillis) {
             // One probe of each is cheaper than finding out with further taps.
             if (dispatch.unansweredCount > 1) {
                 router.listKeptLinks().forEach(link -> link.recordSilence(dispatch.startMillis));
@@ -236,14 +223,18 @@ public final class PaymentDispatcher {
             expireDispatches(sentMillis);
             dispatches.removeIf(dispatch -> dispatch.isFinished);
             List<PaymentRequest> requests = new ArrayList<>(dispatches.size());
+            long remainingMillis = Long.MAX_VALUE;
             for (Dispatch dispatch : dispatches) {
+                remainingMillis = Math.min(remainingMillis, dispatch.deadlineMillis - sentMillis);
                 requests.add(dispatch.request.withTimeoutMillis(Math.clamp(
                         dispatch.deadlineMillis - sentMillis - REPLY_MARGIN_MILLIS,
                         1,
                         PaymentRequest.MAX_TIMEOUT_MILLIS)));
             }
             unansweredCount = requests.size();
-            scheduleTimer(sentMillis, sentMillis + computeHedgeDelayMillis());
+            scheduleTimer(
+                    sentMillis,
+                    sentMillis + hedgePolicy.computeDelayMillis(link, remainingMillis, throttle.needsAdvice()));
             if (throttle.needsAdvice()) {
                 client.submitPaymentsWithAdvice(link.endpoint, requests, throttle, this::handleOutcome);
             } else {
@@ -269,6 +260,7 @@ public final class PaymentDispatcher {
             for (Dispatch dispatch : dispatches) {
                 if (nowMillis >= hedgeMillis && !dispatch.isFinished && !dispatch.isHedged) {
                     dispatch.isHedged = true;
+                    hedgePolicy.recordHedgeStart();
                     queueAttempt(dispatch);
                 }
             }
@@ -297,7 +289,7 @@ public final class PaymentDispatcher {
                 link.recordUnavailable();
             } else if (nowMillis < dispatch.deadlineMillis + LATE_REPLY_MILLIS) {
                 link.recordAnswer();
-                recordLatency(dispatch, outcome, nowMillis - sentMillis);
+                recordLatency(dispatch, link, outcome, nowMillis - sentMillis);
             }
             if (isTimeout(outcome) && dispatch.isAccepted && link.endpoint.equals(dispatch.gateways.getFirst())) {
                 // Another gateway had capacity, so the advice of this one concerns only its own fault.

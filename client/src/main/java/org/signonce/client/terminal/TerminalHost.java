@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TerminalHost {
     private static final int MAX_UNDECIDED_TAPS = 100_000;
-    private static final long MIN_HEDGE_DELAY_MILLIS = 150;
+    private static final long HEDGE_DELAY_MILLIS = 150;
     private static final Duration REVERSAL_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -81,7 +81,7 @@ public final class TerminalHost {
         this.observer = observer;
         this.router = new GatewayRouter(environment, directory, directory.resolveAcquirer(config.acquirer()));
         this.client = new GatewayClient(environment);
-        this.dispatcher = new PaymentDispatcher(environment, router, MIN_HEDGE_DELAY_MILLIS);
+        this.dispatcher = new PaymentDispatcher(environment, router, HEDGE_DELAY_MILLIS);
         this.finder = new PaymentFinder(environment, router, client);
         this.intents = new IntentLog(environment, config.flushIntervalMicros());
         this.reversals = new ReversalQueue(environment, networkId, router, this::finishReversal);

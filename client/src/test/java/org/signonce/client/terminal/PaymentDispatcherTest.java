@@ -68,6 +68,16 @@ class PaymentDispatcherTest {
         assertThat(gateways.submissions).hasSize(5);
     }
 
+    @Test
+    void keepsHedgingPastAGatewayThatIsSlowerThanTheOthers() {
+        gateways.delayByGateway.put(fixture.selectGateway(), Duration.ofMillis(140));
+        fixture.endpoints.forEach(gateway -> gateways.delayByGateway.putIfAbsent(gateway, Duration.ofMillis(60)));
+        dispatchPayment();
+        fixture.getMachine(fixture.selectGateway()).pause();
+
+        assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
     /** A gateway with a slow disk, or without a path to the guarantors, answers probes at once and payments at their timeout. */
     @Test
     void keepsHedgingPastAGatewayAtWhichEveryPaymentTimesOut() {
