@@ -3,6 +3,7 @@ package org.signonce.gateway;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.signonce.client.terminal.Tap;
@@ -59,6 +60,7 @@ final class TerminalFleet {
         private final int durationSeconds;
         private int attemptedCount;
         private int acceptedCount;
+        private final LongSummaryStatistics latencyMillis = new LongSummaryStatistics();
 
         private Interval(int durationSeconds) {
             this.durationSeconds = durationSeconds;
@@ -70,6 +72,16 @@ final class TerminalFleet {
 
         double getGoodputPerSecond() {
             return (double) acceptedCount / durationSeconds;
+        }
+
+        @Override
+        public String toString() {
+            return "%d of %d taps failed, mean %.0f ms, max %d ms"
+                    .formatted(
+                            attemptedCount - acceptedCount,
+                            attemptedCount,
+                            latencyMillis.getAverage(),
+                            latencyMillis.getMax());
         }
     }
 
@@ -139,9 +151,11 @@ final class TerminalFleet {
         }
         Tap tap = gate.host.beginTap(gate.credential, GatewayFixture.PRICE);
         Payment payment = payers.get(random.nextInt(PAYER_COUNT)).signInvoice(tap.getInvoice());
+        long startMillis = fixture.getNowMillis();
         gate.host.submit(tap, payment, TAP_TIMEOUT, result -> {
             if (result.isAccepted()) {
                 startInterval.acceptedCount++;
+                startInterval.latencyMillis.accept(fixture.getNowMillis() - startMillis);
             } else {
                 scheduleRetry(gateIndex, retryCount);
             }

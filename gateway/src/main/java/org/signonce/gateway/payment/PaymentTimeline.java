@@ -9,6 +9,7 @@ import org.signonce.protocol.MemberSet;
 import org.signonce.runtime.Environment;
 
 /** The time that one payment has spent in each stage at this gateway. Used on the event loop. */
+@SuppressWarnings("EnumOrdinal") // The ordinals only index arrays.
 public final class PaymentTimeline {
     static final List<Stage> STAGES = List.of(Stage.values());
 

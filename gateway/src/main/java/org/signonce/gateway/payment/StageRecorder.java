@@ -36,6 +36,7 @@ final class StageRecorder {
     }
 
     /** Ends {@code timeline}, whose outcome the transport has taken. */
+    @SuppressWarnings("EnumOrdinal")
     void recordPayment(PaymentTimeline timeline, Spend spend, PaymentOutcome outcome) {
         timeline.beginStage(Stage.REPLY);
         if (outcome.isAccepted()) {

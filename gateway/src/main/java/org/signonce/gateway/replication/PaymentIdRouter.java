@@ -17,6 +17,7 @@ import org.signonce.gateway.store.Fingerprints;
 import org.signonce.gateway.store.HomeSlots;
 import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.gateway.store.PaymentIdStore;
+import org.signonce.gateway.store.WriteLatency;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.PaymentIdHome;
 import org.signonce.protocol.crypto.NetworkId;
@@ -36,14 +37,6 @@ import org.signonce.runtime.rpc.Endpoint;
 final class PaymentIdRouter implements PaymentIdDecider {
     private static final int MAX_OPEN_QUERIES = PaymentIdEntries.MAX_COUNT;
     private static final Duration LAYOUT_RETRY_DELAY = Duration.ofMillis(10);
-    private static final long MIN_HEDGE_DELAY_MILLIS = 20;
-
-    /** Bounds the hedge delay, unless a decision usually takes nearly as long. */
-    private static final long MAX_HEDGE_DELAY_MILLIS = 80;
-
-    /** A slower answer counts as this, so that one stall does not raise the hedge delay for long. */
-    private static final long MAX_SAMPLE_MILLIS = 250;
-
     /** Also the timeout for a home without a ready member, whose payments would otherwise occupy the others' capacity. */
     private static final long MIN_CALL_TIMEOUT_MILLIS = 100;
 
@@ -51,9 +44,6 @@ final class PaymentIdRouter implements PaymentIdDecider {
 
     /** Members whose round trips differ by less count as equally near, so that the gateways spread over them. */
     private static final long ROUND_TRIP_STEP_MILLIS = 5;
-
-    /** A member that was too slow for a call is not the first choice for this long. */
-    private static final long DEMOTION_MILLIS = 1_000;
 
     private final Environment environment;
     private final NetworkId networkId;
@@ -65,14 +55,9 @@ final class PaymentIdRouter implements PaymentIdDecider {
     private final HomeMember localMember;
     private final GatewayMonitor monitor;
     private final PeerTransport transport;
-    private final Map<Endpoint, Latency> latenciesByMember = new HashMap<>();
+    private final Map<Endpoint, WriteLatency> latenciesByMember = new HashMap<>();
     private final List<Query> unsentQueries = new ArrayList<>();
     private int openQueryCount;
-
-    private static final class Latency {
-        double averageMillis;
-        long demotedUntilMillis = Long.MIN_VALUE;
-    }
 
     private final class Query {
         final Spend spend;
@@ -199,11 +184,11 @@ final class PaymentIdRouter implements PaymentIdDecider {
             int home = layout == 0 ? query.groupIndex : PaymentIdHome.selectGroup(query.homeHash, layout);
             queriesByHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(query);
         }
-        queriesByHome.forEach((home, homeQueries) -> new HomeCall(layout, home, homeQueries).askNextMember());
+        queriesByHome.forEach((home, homeQueries) -> new HomeCall(layout, home, homeQueries).start());
     }
 
-    private Latency getLatency(Endpoint member) {
-        return latenciesByMember.computeIfAbsent(member, _ -> new Latency());
+    private WriteLatency getLatency(Endpoint member) {
+        return latenciesByMember.computeIfAbsent(member, _ -> new WriteLatency());
     }
 
     /** The questions for one home. */
@@ -223,26 +208,40 @@ final class PaymentIdRouter implements PaymentIdDecider {
             this.home = home;
             this.queries = queries;
             List<Endpoint> members = groups.groups().get(home);
-            long nowMillis = environment.getMonotonicMillis();
             this.hasReadyMember = members.stream().anyMatch(monitor::isReady);
             this.unaskedMembers = new ArrayList<>(members);
             this.mayBeOldGroup = layout == 0 && home != ownGroupIndex;
             unaskedMembers.removeIf(member -> mayBeOldGroup && monitor.isOld(member));
             unaskedMembers.sort(Comparator.comparing((Endpoint member) -> !monitor.isReady(member))
-                    .thenComparingLong(member -> Math.max(nowMillis, getLatency(member).demotedUntilMillis))
                     .thenComparingLong(member -> monitor.getRoundTripMillis(member) / ROUND_TRIP_STEP_MILLIS)
                     .thenComparingInt(
                             member -> Math.floorMod(members.indexOf(member) - ownMemberIndex, members.size())));
         }
 
-        void askNextMember() {
+        /** Asks the best member that is not late, and probes the late ones that would be better. */
+        void start() {
+            List<Endpoint> membersByDistance = List.copyOf(unaskedMembers);
+            unaskedMembers.sort(Comparator.comparing((Endpoint member) -> !monitor.isReady(member))
+                    .thenComparingInt(member -> getLatency(member).getRank()));
+            int firstIndex = unaskedMembers.isEmpty() ? 0 : membersByDistance.indexOf(unaskedMembers.getFirst());
+            askNextMember();
+            for (Endpoint member : membersByDistance.subList(0, firstIndex)) {
+                if (!queries.isEmpty()
+                        && getLatency(member).needsProbe(environment.getMonotonicMillis())
+                        && unaskedMembers.remove(member)) {
+                    askMember(member, List.copyOf(queries), /* isProbe= */ true);
+                }
+            }
+        }
+
+        private void askNextMember() {
             hedgeTimer.cancel();
             queries.removeIf(query -> query.isFinished);
             if (queries.isEmpty()) {
                 return;
             }
             if (!unaskedMembers.isEmpty()) {
-                askMember(unaskedMembers.removeFirst(), List.copyOf(queries));
+                askMember(unaskedMembers.removeFirst(), List.copyOf(queries), /* isProbe= */ false);
             } else if (isLayoutChanging) {
                 List<Query> waiting = List.copyOf(queries);
                 queries.clear();
@@ -286,26 +285,28 @@ final class PaymentIdRouter implements PaymentIdDecider {
             }
         }
 
-        private void askMember(Endpoint member, List<Query> asked) {
+        private void askMember(Endpoint member, List<Query> asked, boolean isProbe) {
             long startMillis = environment.getMonotonicMillis();
             long timeoutMillis = MIN_CALL_TIMEOUT_MILLIS;
             for (Query query : asked) {
                 timeoutMillis = Math.max(timeoutMillis, hasReadyMember ? query.deadlineMillis - startMillis : 0);
             }
-            Latency latency = getLatency(member);
-            long usualMillis = Math.round(latency.averageMillis);
-            long hedgeDelayMillis =
-                    Math.max(usualMillis + MIN_HEDGE_DELAY_MILLIS, Math.min(2 * usualMillis, MAX_HEDGE_DELAY_MILLIS));
-            hedgeTimer = environment.schedule(Duration.ofMillis(hedgeDelayMillis), () -> {
-                latency.demotedUntilMillis = environment.getMonotonicMillis() + DEMOTION_MILLIS;
-                askNextMember();
-            });
+            WriteLatency.Write write = getLatency(member)
+                    .startWrite(startMillis, Math.min(monitor.getRoundTripMillis(member), MIN_CALL_TIMEOUT_MILLIS));
+            if (!isProbe) {
+                hedgeTimer = environment.schedule(write.getHedgeDelay(), () -> {
+                    write.recordLateness();
+                    askNextMember();
+                });
+            }
             Consumer<CallResult<DecisionReply>> onResult = result -> {
                 callCount--;
                 if (result instanceof CallResult.Success<DecisionReply>(DecisionReply reply)) {
-                    long sampleMillis = Math.min(environment.getMonotonicMillis() - startMillis, MAX_SAMPLE_MILLIS);
-                    latency.averageMillis += (sampleMillis - latency.averageMillis) / 8;
+                    write.recordSuccess(
+                            environment.getMonotonicMillis(), asked.stream().anyMatch(query -> !query.isFinished));
                     handleReply(asked, reply);
+                } else {
+                    write.recordFailure();
                 }
                 askNextMember();
             };

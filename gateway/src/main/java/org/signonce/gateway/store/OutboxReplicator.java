@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Access;
@@ -21,7 +22,8 @@ import org.signonce.runtime.rpc.Endpoint;
  * Copies this gateway's records to its peers and sends them heartbeats.
  *
  * <p>A record goes to the nearest peer in another site. If it is not durable in two sites after a short delay, or that peer
- * fails, it goes to the others too, so neither a slow peer nor a slow local disk delays it for long.
+ * fails, it goes to the others too, so neither a slow peer nor a slow local disk delays it for long. Later records do not wait
+ * for that delay again while the slow one is {@linkplain WriteLatency late}.
  *
  * <p>In a group with two sites, one site has a single gateway. So that it is not indispensable, a record that is durable on both
  * gateways of the other site may take the ledger's receipt in place of a copy there.
@@ -46,26 +48,21 @@ final class OutboxReplicator {
     /** Stands for the ledger, and differs from the site of every member. */
     private static final int LEDGER_SITE = Byte.MAX_VALUE;
 
-    /** Added to the first peer's round trip. */
-    private static final long HEDGE_DELAY_MILLIS = 20;
-
     /** Peers whose round trips differ by less keep their order of preference, which spreads the copies evenly. */
     private static final long ROUND_TRIP_TOLERANCE_MILLIS = 4;
 
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-    /** A peer that was too slow for a record is not the first choice for this long. */
-    private static final long DEMOTION_MILLIS = 1_000;
-
     private final Environment environment;
     private final List<Peer> peers;
     private final int requiredSiteCount;
+    private final WriteLatency localLatency = new WriteLatency();
 
     private static final class Peer {
         final Endpoint endpoint;
         final int site;
+        final WriteLatency latency = new WriteLatency();
         boolean isReachable;
-        long demotedUntilMillis = Long.MIN_VALUE;
 
         /** Follows a faster heartbeat at once and a slower one by 1 ms, so that a pause does not count as distance. */
         long roundTripMillis;
@@ -122,7 +119,7 @@ final class OutboxReplicator {
     Runnable replicate(OutboxRecord record, Consumer<Consumer<Boolean>> receiptRequester, Consumer<Boolean> callback) {
         Replication replication = new Replication(record, receiptRequester, callback);
         replication.start();
-        return () -> replication.finishWrite(LOCAL_SITE, true);
+        return () -> replication.finishWrite(replication.localWrite, LOCAL_SITE, true);
     }
 
     private static boolean recordResult(Peer peer, CallResult<?> result) {
@@ -130,15 +127,15 @@ final class OutboxReplicator {
         return peer.isReachable;
     }
 
-    private Peer selectFirstPeer() {
-        long nowMillis = environment.getMonotonicMillis();
+    /** Returns the nearest reachable peer in another site, after those with a lower {@code rank}. */
+    private Peer selectPeer(ToIntFunction<Peer> rank) {
         long nearestMillis =
                 peers.stream().mapToLong(peer -> peer.roundTripMillis).min().orElseThrow();
         return Collections.min(
                 peers,
                 Comparator.comparing((Peer peer) -> peer.site == LOCAL_SITE)
                         .thenComparing(peer -> !peer.isReachable)
-                        .thenComparingLong(peer -> Math.max(nowMillis, peer.demotedUntilMillis))
+                        .thenComparingInt(rank)
                         .thenComparingLong(
                                 peer -> Math.max(nearestMillis + ROUND_TRIP_TOLERANCE_MILLIS, peer.roundTripMillis)));
     }
@@ -149,6 +146,7 @@ final class OutboxReplicator {
         private final Consumer<Consumer<Boolean>> receiptRequester;
         private final Consumer<Boolean> callback;
         private final List<Peer> unaskedPeers = new ArrayList<>(peers);
+        private final WriteLatency.Write localWrite = localLatency.startWrite(environment.getMonotonicMillis(), 0);
         private Cancellable hedgeTimer = Cancellable.NONE;
         private int outstandingWriteCount = 1;
         private final BitSet durableSites = new BitSet();
@@ -164,22 +162,39 @@ final class OutboxReplicator {
             if (peers.isEmpty()) {
                 return;
             }
-            Peer firstPeer = selectFirstPeer();
-            send(firstPeer);
-            hedgeTimer = environment.schedule(Duration.ofMillis(firstPeer.roundTripMillis + HEDGE_DELAY_MILLIS), () -> {
-                firstPeer.demotedUntilMillis = environment.getMonotonicMillis() + DEMOTION_MILLIS;
+            Peer firstPeer = selectPeer(peer -> peer.latency.getRank());
+            Peer nearestPeer = selectPeer(_ -> 0);
+            WriteLatency.Write firstWrite = send(firstPeer);
+            if (localLatency.isLate() || firstPeer.latency.isLate()) {
+                sendToUnaskedPeers();
+            } else if (nearestPeer.latency.needsProbe(environment.getMonotonicMillis())) {
+                send(nearestPeer);
+            }
+            Duration hedgeDelay = Collections.max(List.of(firstWrite.getHedgeDelay(), localWrite.getHedgeDelay()));
+            hedgeTimer = environment.schedule(hedgeDelay, () -> {
+                firstWrite.recordLateness();
+                localWrite.recordLateness();
                 sendToUnaskedPeers();
             });
         }
 
-        void finishWrite(int site, boolean isDurable) {
+        void finishWrite(WriteLatency.Write write, int site, boolean isDurable) {
+            if (isDurable) {
+                write.recordSuccess(environment.getMonotonicMillis(), !isDecided);
+            } else {
+                write.recordFailure();
+            }
+            countCopy(site, isDurable);
+        }
+
+        private void countCopy(int site, boolean isDurable) {
             outstandingWriteCount--;
             if (isDecided) {
                 return;
             }
             if (isDurable && site == LOCAL_SITE && durableSites.get(LOCAL_SITE)) {
                 outstandingWriteCount++;
-                receiptRequester.accept(hasReceipt -> finishWrite(LEDGER_SITE, hasReceipt));
+                receiptRequester.accept(hasReceipt -> countCopy(LEDGER_SITE, hasReceipt));
                 return;
             }
             if (isDurable) {
@@ -199,7 +214,8 @@ final class OutboxReplicator {
             List.copyOf(unaskedPeers).forEach(this::send);
         }
 
-        private void send(Peer peer) {
+        private WriteLatency.Write send(Peer peer) {
+            WriteLatency.Write write = peer.latency.startWrite(environment.getMonotonicMillis(), peer.roundTripMillis);
             unaskedPeers.remove(peer);
             outstandingWriteCount++;
             environment
@@ -209,7 +225,8 @@ final class OutboxReplicator {
                             REPLICATE,
                             record,
                             CALL_TIMEOUT,
-                            result -> finishWrite(peer.site, recordResult(peer, result)));
+                            result -> finishWrite(write, peer.site, recordResult(peer, result)));
+            return write;
         }
     }
 }
