@@ -22,6 +22,7 @@ import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.Json;
@@ -116,6 +117,35 @@ class GatewayReleaseTest {
 
         assertThat(refusals).isNotEmpty();
         assertThat(outcomes).hasSize(5).containsOnly(ReleaseOutcome.CONSUMED);
+    }
+
+    @Test
+    void releaseAtAWideCommitteeSubmitsAndReportsItsStatementsInAFewMessages() {
+        var wide = new GatewayFixture(27, Map.of(), 1, new TestNetwork(27, 36, 60));
+        GatewayFixture.Payer owner = wide.createPayer();
+        Payment held = owner.signPayment();
+        for (int index = 0; index < wide.guarantors.size(); index++) {
+            wide.guarantors.get(index).delay = Duration.ofMillis(index < 58 ? index : 400);
+        }
+        wide.guarantors.subList(0, 24).forEach(guarantor -> guarantor.tryRecord(held.spend()));
+        List<Message> replies = new ArrayList<>();
+        wide.simulation.getNetwork().addObserver(message -> {
+            if (message.reply() != null) {
+                replies.add(message);
+            }
+        });
+        var order = ReleaseOrder.sign(wide.keys.networkId, owner.lock, 0, GatewayFixture.PRICE, owner.key);
+
+        ReleaseOutcome outcome = wide.awaitOutcome(callback ->
+                wide.client.releaseCoins(wide.getGateway(0), List.of(order), GatewayFixture.LONG_TIMEOUT, callback));
+
+        assertThat(outcome).isEqualTo(ReleaseOutcome.CONSUMED);
+        assertThat(replies)
+                .filteredOn(reply -> reply.hasMethod(LedgerMethods.SUBMIT_RELEASES))
+                .hasSize(2);
+        assertThat(replies)
+                .filteredOn(reply -> reply.hasMethod(WatchtowerMethods.REPORT_STATEMENTS))
+                .hasSizeBetween(1, 4 * wide.watchtowers.size());
     }
 
     @Test

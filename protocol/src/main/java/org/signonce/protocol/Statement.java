@@ -1,6 +1,7 @@
 package org.signonce.protocol;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -10,6 +11,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.Signature;
+import org.signonce.protocol.crypto.SignatureBatch;
 import org.signonce.protocol.crypto.SigningKey;
 
 /**
@@ -90,6 +92,17 @@ public record Statement(NetworkId networkId, PublicKey operator, Input range, Li
 
     public boolean verify() {
         return operator.verify(computeId(), signature);
+    }
+
+    /** Returns the {@code statements} whose signatures are valid, in their order. They are verified in one batch. */
+    public static List<Statement> selectValid(List<Statement> statements) {
+        SignatureBatch batch = new SignatureBatch();
+        statements.forEach(statement -> batch.add(statement.operator, statement.computeId(), statement.signature));
+        boolean[] valid = batch.verify();
+        return IntStream.range(0, valid.length)
+                .filter(index -> valid[index])
+                .mapToObj(statements::get)
+                .toList();
     }
 
     public boolean deniesSpend(Spend spend) {

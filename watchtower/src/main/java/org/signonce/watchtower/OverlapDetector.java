@@ -19,6 +19,7 @@ import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Statement;
@@ -153,9 +154,9 @@ final class OverlapDetector {
         Set<PublicKey> admitted = operators.getUnconvicted();
         source.verifyingBytes += sizeBytes;
         environment.offload(
-                () -> statements.stream()
-                        .filter(statement -> admitted.contains(statement.operator()) && statement.verify())
-                        .toList(),
+                () -> Statement.selectValid(statements.stream()
+                        .filter(statement -> admitted.contains(statement.operator()))
+                        .toList()),
                 verified -> {
                     Map<Statement, List<VoteIndex.Match>> votesByStatement = new LinkedHashMap<>();
                     verified.forEach(statement ->
@@ -309,6 +310,12 @@ final class OverlapDetector {
     }
 
     private static List<Certificate> keepValidVotes(List<Certificate> certificates, Predicate<PublicKey> isAdmitted) {
+        SignedRoot.verifyAll(certificates.stream()
+                .flatMap(certificate -> certificate.votes().stream())
+                .map(Vote::root)
+                .filter(root -> isAdmitted.test(root.operator()))
+                .distinct()
+                .toList());
         return certificates.stream()
                 .map(certificate ->
                         new Certificate(certificate.signedSpend(), selectVotes(certificate.votes(), isAdmitted)))

@@ -30,12 +30,13 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
- * One attempt to release the coins of some requests. It asks all operators, and submits the statements of a request as soon
- * as it has k, so a silent operator costs no time. While coins remain, it submits again with each further statement.
+ * One attempt to release the coins of some requests. It asks all operators, and submits the statements of a request once it
+ * has k, without waiting for silent operators. While coins remain, it submits again when it has further statements.
  */
 final class ReleaseRound {
     /** No call starts after this time, which outlasts an operator's failover. */
@@ -44,9 +45,18 @@ final class ReleaseRound {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+    /**
+     * Answers are handled together this long after the first of them, or when none is missing. Each group costs one signature batch,
+     * one report and one submission, in which the ledger verifies all earlier statements again.
+     */
+    private static final Duration GROUPING_DELAY = Duration.ofMillis(100);
+
     private final Context context;
     private final List<Task> tasks = new ArrayList<>();
+    private final List<Answer> groupedAnswers = new ArrayList<>();
     private final long deadlineMillis;
+    private Cancellable groupingTimer = Cancellable.NONE;
+    private int missingAnswerCount;
 
     /** What all rounds of one gateway share. {@code ledger} must make one attempt per call. */
     record Context(
@@ -59,6 +69,12 @@ final class ReleaseRound {
 
     /** {@code callback} runs exactly once, with the outcome and the parts of the request that the statements do not cover. */
     record Item(ReleaseRequest request, BiConsumer<ReleaseOutcome, List<ReleaseRequest>> callback) {}
+
+    private record Answer(PublicKey operator, Task task, StatementAnswer content) {
+        List<Statement> listStatements() {
+            return content instanceof StatementAnswer.Stated stated ? stated.statements() : List.of();
+        }
+    }
 
     /** The state of one valid request. */
     private static final class Task {
@@ -195,51 +211,75 @@ final class ReleaseRound {
 
     private void askOperator(PublicKey operator, List<Task> candidates) {
         List<Task> asked = candidates.stream().filter(task -> !task.isFinished).toList();
+        if (asked.isEmpty()) {
+            return;
+        }
         List<ReleaseRequest> requests =
                 asked.stream().map(task -> task.item.request).toList();
+        missingAnswerCount += asked.size();
         context.receiver
                 .getGuarantors()
-                .requestStatements(
-                        operator,
-                        requests,
-                        CALL_TIMEOUT,
-                        answers -> context.environment.offload(
-                                () -> verifyAnswers(operator, requests, answers),
-                                verified -> handleAnswers(operator, asked, verified)));
+                .requestStatements(operator, requests, CALL_TIMEOUT, answers -> groupAnswers(operator, asked, answers));
     }
 
-    private static Map<Integer, StatementAnswer> verifyAnswers(
-            PublicKey operator, List<ReleaseRequest> requests, Map<Integer, StatementAnswer> answers) {
-        Map<Integer, StatementAnswer> verified = new TreeMap<>(answers);
-        verified.replaceAll((index, answer) ->
-                answer instanceof StatementAnswer.Stated stated && !stated.verify(operator, requests.get(index))
-                        ? new StatementAnswer.Refused(RefusalCode.UNAVAILABLE)
-                        : answer);
-        return verified;
+    private void groupAnswers(PublicKey operator, List<Task> asked, Map<Integer, StatementAnswer> answers) {
+        if (groupedAnswers.isEmpty()) {
+            groupingTimer = context.environment.schedule(GROUPING_DELAY, this::closeGroup);
+        }
+        answers.forEach((index, answer) -> groupedAnswers.add(new Answer(operator, asked.get(index), answer)));
+        missingAnswerCount -= answers.size();
+        if (missingAnswerCount == 0) {
+            closeGroup();
+        }
     }
 
-    private void handleAnswers(PublicKey operator, List<Task> asked, Map<Integer, StatementAnswer> answers) {
+    private void closeGroup() {
+        groupingTimer.cancel();
+        List<Answer> answers = List.copyOf(groupedAnswers);
+        groupedAnswers.clear();
+        context.environment.offload(() -> verifyAnswers(answers), this::handleAnswers);
+    }
+
+    /** Replaces each answer that has an invalid statement by a refusal. It reads only the immutable request of a task. */
+    private static List<Answer> verifyAnswers(List<Answer> answers) {
+        Set<Statement> valid = Set.copyOf(Statement.selectValid(answers.stream()
+                .flatMap(answer -> answer.listStatements().stream())
+                .toList()));
+        return answers.stream()
+                .map(answer -> answer.content instanceof StatementAnswer.Stated stated
+                                && !(stated.matchesRequest(answer.operator, answer.task.item.request)
+                                        && valid.containsAll(stated.statements()))
+                        ? new Answer(answer.operator, answer.task, new StatementAnswer.Refused(RefusalCode.UNAVAILABLE))
+                        : answer)
+                .toList();
+    }
+
+    private void handleAnswers(List<Answer> answers) {
         boolean canRetry = canRetry();
-        List<Task> retried = new ArrayList<>();
+        Map<PublicKey, List<Task>> retriedByOperator = new LinkedHashMap<>();
         List<CoinRelease> reports = new ArrayList<>();
-        answers.forEach((index, answer) -> {
-            Task task = asked.get(index);
-            switch (answer) {
+        for (Answer answer : answers) {
+            Task task = answer.task;
+            switch (answer.content) {
                 case StatementAnswer.Stated stated -> {
                     task.answers.add(stated);
                     reports.addAll(task.createReleases(List.of(stated)));
                 }
-                case StatementAnswer.Refused(RefusalCode code) when code.isRetryable() && canRetry -> retried.add(task);
+                case StatementAnswer.Refused(RefusalCode code)
+                when code.isRetryable() && canRetry ->
+                    retriedByOperator
+                            .computeIfAbsent(answer.operator, _ -> new ArrayList<>())
+                            .add(task);
                 case StatementAnswer.Refused(RefusalCode code) -> {
                     task.failedCount++;
                     task.hasRetryableFailure |= code.isRetryable();
                     task.finalRefusalCount += code == RefusalCode.CONFLICT || code == RefusalCode.LOCK_EXPIRED ? 1 : 0;
                 }
             }
-        });
+        }
         context.watchtowers.reportStatements(reports);
-        if (!retried.isEmpty()) {
-            context.environment.schedule(RETRY_DELAY, () -> askOperator(operator, retried));
+        if (!retriedByOperator.isEmpty()) {
+            context.environment.schedule(RETRY_DELAY, () -> retriedByOperator.forEach(this::askOperator));
         }
         advanceTasks();
     }

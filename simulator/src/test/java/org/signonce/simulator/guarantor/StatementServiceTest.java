@@ -271,7 +271,8 @@ class StatementServiceTest extends OperatorFixture {
 
     private List<Statement.Entry> requestEntries(ReleaseRequest request) {
         var answer = (StatementAnswer.Stated) requestStatement(request);
-        assertThat(answer.verify(operator.getOperatorKey(), request)).isTrue();
+        assertThat(answer.matchesRequest(operator.getOperatorKey(), request)).isTrue();
+        assertThat(answer.statements()).allMatch(Statement::verify);
         return answer.statements().getFirst().entries();
     }
 

@@ -20,11 +20,11 @@ public sealed interface StatementAnswer extends Encodable {
 
     /** One statement for each range of the request. */
     record Stated(List<Statement> statements) implements StatementAnswer {
-        /** Returns whether these are valid statements of {@code operator} about the ranges of {@code request}. */
-        public boolean verify(PublicKey operator, ReleaseRequest request) {
+        /** Returns whether these are statements of {@code operator} about the ranges of {@code request}. It verifies no signature. */
+        public boolean matchesRequest(PublicKey operator, ReleaseRequest request) {
             return statements.stream().map(Statement::range).toList().equals(request.listRanges())
                     && statements.stream()
-                            .allMatch(statement -> statement.operator().equals(operator) && statement.verify());
+                            .allMatch(statement -> statement.operator().equals(operator));
         }
 
         @Override
