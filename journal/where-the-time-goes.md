@@ -2,6 +2,75 @@
 
 ## The question
 
-One machine cannot run 60 operators at more than a few thousand taps a second. So: at which rate does today's code stop carrying
+One machine cannot run 60 operators at more than a few thousand taps a second. So: at which rate does the code stop carrying
 36-of-60 with 40 million wallets on the planned fleet, which role and thread fills first, and in which stage does a tap wait?
-Does the harness set up and check a run of that size in the extrapolated times?
+Does the harness set up a run of that size in the extrapolated time?
+
+## Method
+
+The fleet had 285 machines with 948 cores: 240 guarantors and 12 ledger nodes with 3 cores, 18 gateways with 6, six watchtowers with 2, and nine
+load generators with 8. The three sites had round trips of 10, 20 and 30 ms. All were AMD EPYC VMs without AVX-512, and their traffic passed through
+user-space tunnels on the same cores. The workload was `workloads/multi-host/carvel.json` with rising rates and without machine faults.
+`scripts/sample-machine.py` ran on each machine, and `scripts/summarize-machines.py` made the tables. One node of each role ran async-profiler.
+
+## The limit
+
+| Limit of this hardware | How it was counted |
+|---|---|
+| A tap: 35 to 55 ms | The 36th usable operator is in the second-nearest site or the farthest: 10 to 30 ms. The second copy of the certificate takes a round trip to the nearest site: 10 to 20 ms. Four fsyncs in sequence take 1.5 ms each, and three round trips inside a site 2 ms each. The payment ID's round trip can overlap with the votes |
+| Guarantors: about 700,000/s | 36 votes for each transfer, at about 20 µs on a primary and 3 µs on each backup, on 720 cores of which the tunnels and the hosts take a quarter |
+| Gateways: about 250,000/s | 36 entries of 263 B are 9.5 KB for each transfer. A gateway's tunnel took 0.8 of its one core for 93 MB/s, so 18 gateways send about 2.4 GB/s |
+
+## Before the speed work (623cd7ad)
+
+| Run | Offered/s | Accepted/s | Success | p50 / p99 of accepted taps, ms |
+|---|---|---|---|---|
+| 1, with 100 races a second | 30,000 and 60,000 | **0** | 0 | |
+| 2, without cheating senders | 20,000 | 12,100 to 14,500 | 0.34 to 0.45 | 175 / 300 |
+| | 40,000 | 14,000 | 0.17 | 208 / 305 |
+| | 60,000 | 10,500 | 0.08 | 200 / 305 |
+
+So the better run reached 6% of the limit, with a tap at four times its limit. Both were stopped early, so **neither history was checked**.
+
+| Phase | Half of the machines | 90% | The last |
+|---|---|---|---|
+| Start until ready | Not recorded | | 60 s |
+| Funding 40 million wallets, runs 1 and 2 | Not recorded | | 160 s and 137 s. Each partition's primary was the limit, with 140 to 190 s of CPU in run 1 |
+
+Run 2 at 20,000/s. Each cell gives the median, the 90th percentile and the highest machine, in percent:
+
+| | Gateways | Ledger | Guarantors | Watchtowers | Generators |
+|---|---|---|---|---|---|
+| Computing in Java, of all cores | 21 / 22 / 22 | 24 / 50 / 57 | 19 / 23 / 28 | 9 / 11 / 11 | 13 / 16 / 16 |
+| Sending: tunnels, interrupts and the sampler | 22 / 23 / 23 | 11 / 18 / 21 | 11 / 14 / 18 | 12 / 13 / 13 | 11 / 11 / 12 |
+| Withheld by the host | 4 / 16 / 33 | 1 / 4 / 6 | 2 / 19 / 50 | 0 / 5 / 5 | 4 / 11 / 13 |
+| Idle with a disk request pending | 1 / 1 / 1 | 0 / 1 / 1 | 4 / 4 / 5 | 0 / 0 / 0 | 3 / 3 / 3 |
+| Idle | 52 / 56 / 60 | 63 / 90 / 90 | 62 / 80 / 95 | 78 / 82 / 82 | 69 / 73 / 78 |
+| The busiest thread, of one core | **85 / 87 / 94** | 22 / 37 / 38 | 24 / 29 / 36 | 12 / 16 / 16 | 12 / 14 / 15 |
+
+| Stage of an accepted payment at its gateway, ms | Mean | p50 | p99 |
+|---|---|---|---|
+| Arrival until the event loop | 10 | 5 | 58 |
+| Waiting for a batch | 14 | 14 | 41 |
+| Validation | 8 | 5 | 44 |
+| Quorum | 47 | 46 | 88 |
+| Waiting for the payment ID after the quorum | 30 | 19 | 138 |
+| Outbox | 52 | 47 | 138 |
+
+**The machines mostly waited, for 18 threads.** Terminals did not route by key, so each batch of 27 payments was split over six shards. A gateway made 7,000 requests a
+second, and its event loop spent 44% of its time verifying their roots. A peer's outbox copy and its agreement to a payment ID queue on that same loop,
+which is why the slowest taps were slow in those two stages and not in the quorum. The gateways whose hosts withheld the most were the slowest peers.
+
+The ledger received 1,200 bundles a second with two certificates in each, and spent 58% of its time on their roots. A guarantor did 560 fsyncs a second for five spends per request.
+
+### Why run 1 accepted nothing
+
+I had expected the races to be noise: 100 a second beside 120,000 taps. With 56 payments a second, a gateway's loop was already 62% busy, and the ledger's
+primaries and the watchtowers were saturated within 10 s of the first race.
+
+- A release submitted all its statements again with each further one. With 60 operators that is up to 24 submissions and 1,100 single verifications in the ledger.
+- Each statement was also verified singly at the gateway, and reported in a message of its own to two watchtowers, which verified it singly.
+- Once taps failed, each became a completion that asked all 60 operators. When the ledger was late, each completion became a release, which was retried without a backoff. A gateway then sent 93 MB/s and accepted nothing.
+
+A release now handles the answers of each 100 ms together, with one signature batch, one report and one submission. In `GatewayReleaseTest`, 60 answers that arrive
+1 ms apart make two submissions. The price is up to 100 ms for a release while an operator is silent.
