@@ -1,5 +1,6 @@
 package org.signonce.gateway;
 
+import org.signonce.gateway.settlement.CompactBundleSwitch;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -147,14 +148,16 @@ public final class GatewayNode implements Node {
         RecentReversals recentReversals = new RecentReversals();
         SequencedMap<Endpoint, Integer> sitesByPeer = membership.numberPeerSites(config.memberSites());
         Outbox certificateOutbox = new Outbox(environment, networkId, config, sitesByPeer);
-        CertificateStore certificates =
-                new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound());
 
         PaymentIdStore paymentIds = new PaymentIdStore(
                 environment,
                 networkId,
                 PaymentIdLimits.forHeap(Runtime.getRuntime().maxMemory()));
         FingerprintLogImporter.importLog(environment.getStorage(), networkId, paymentIds);
+        var compactBundles = new CompactBundleSwitch(environment, ledger, () -> paymentIds.getLayout() > 0);
+        compactBundles.start();
+        CertificateStore certificates =
+                new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound(), compactBundles::isOn);
         var transport = new MixedGroupTransport(environment.getNetwork(), membership, certificateOutbox, certificates);
         var fingerprints = new Fingerprints(secrets.deriveFingerprintSeed(networkId));
         PaymentIdHomes homes = new PaymentIdHomes(environment, networkId, groups, fingerprints, paymentIds, transport);

@@ -1,5 +1,11 @@
 package org.signonce.ledger;
 
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.api.ledger.Receipt;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.client.ledger.LedgerClient;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -134,6 +140,33 @@ class ActivationTest {
         ledger.start(released);
         awaitNewestRules();
         assertThat(ledger.getClaimTotals(merchant)).isEqualTo(new ClaimTotals(1, 100, 100, 0));
+        new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    @Test
+    void compactBundlesWaitUntilEveryMirrorIsUpgraded() throws IOException {
+        loadDisks(1, true);
+        ledger.releasedMachines.add(ledger.getMirror(2));
+        ledger.restartAll();
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 10);
+        SigningKey merchant = ledger.keys.createKey();
+        byte[] bundle = new CertificateBundle(List.of(ledger.certify(ledger.createSpend(lock, 1000, 10, merchant))))
+                .encode(/* isCompact= */ true);
+        var client = new LedgerClient(ledger.clientEnvironment, ledger.directory, Duration.ZERO);
+        Consumer<Consumer<CallResult<Receipt>>> submission =
+                callback -> client.submitBundle(ledger.getPartition(lock), bundle, callback);
+        assertThat(ledger.tryCall(submission))
+                .isInstanceOfSatisfying(
+                        CallResult.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+
+        ledger.releasedMachines.clear();
+        ledger.restartAll();
+        awaitNewestRules();
+        List<Decision> decisions = ledger.call(submission).decisions();
+        ledger.restartAll();
+
+        assertThat(decisions).extracting(Decision::outcome).containsExactly(Outcome.SETTLED);
+        assertThat(ledger.call(submission).decisions()).isEqualTo(decisions);
         new ExportAudit(ledger).auditSpendDetails();
     }
 

@@ -1,5 +1,6 @@
 package org.signonce.protocol;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -35,6 +36,16 @@ final class VoteSection {
             this.roots = new ArrayList<>(roots);
             spendIndexByLeaf = new int[tree.getLeafCount()];
             Arrays.fill(spendIndexByLeaf, NO_SPEND);
+        }
+
+        boolean canAddLeaves(Entry other) {
+            return tree.equals(other.tree)
+                    && IntStream.range(0, spendIndexByLeaf.length)
+                            .allMatch(leaf -> spendIndexByLeaf[leaf] == NO_SPEND || other.spendIndexByLeaf[leaf] == NO_SPEND);
+        }
+
+        void addLeaves(Entry other) {
+            Arrays.setAll(spendIndexByLeaf, leaf -> Math.max(spendIndexByLeaf[leaf], other.spendIndexByLeaf[leaf]));
         }
 
         boolean hasSameTree(Entry other) {
@@ -77,7 +88,7 @@ final class VoteSection {
             collector.addVotes(votesBySpend.get(spendIndex), spendIndex);
         }
         List<Entry> merged = new ArrayList<>();
-        for (Entry entry : collector.entries) {
+        for (Entry entry : mergeByRoot(collector.entries)) {
             if (!merged.isEmpty() && merged.getLast().hasSameTree(entry)) {
                 merged.getLast().roots.addAll(entry.roots);
             } else {
@@ -85,6 +96,32 @@ final class VoteSection {
             }
         }
         Arguments.requireInRange("signed root count", countRoots(merged), 0, MAX_ROOTS);
+        return merged;
+    }
+
+    /** Joins the entries of each root that is in several {@link SignedTree}s, so that its signature is stored and verified once. */
+    private static List<Entry> mergeByRoot(List<Entry> entries) {
+        if (entries.size() < 2) {
+            return entries;
+        }
+        Map<SignedRoot, List<Entry>> entriesByRoot = new LinkedHashMap<>();
+        for (Entry entry : entries) {
+            entry.roots.forEach(root -> entriesByRoot.computeIfAbsent(root, _ -> new ArrayList<>()).add(entry));
+        }
+        Map<List<Entry>, List<SignedRoot>> rootsByEntries = new LinkedHashMap<>();
+        entriesByRoot.forEach(
+                (root, parts) -> rootsByEntries.computeIfAbsent(parts, _ -> new ArrayList<>()).add(root));
+        List<Entry> merged = new ArrayList<>();
+        rootsByEntries.forEach((parts, roots) -> {
+            Entry joined = null;
+            for (Entry part : parts) {
+                if (joined == null || !joined.canAddLeaves(part)) {
+                    joined = new Entry(part.tree, roots);
+                    merged.add(joined);
+                }
+                joined.addLeaves(part);
+            }
+        });
         return merged;
     }
 

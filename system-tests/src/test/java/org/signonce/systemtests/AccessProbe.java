@@ -232,6 +232,7 @@ final class AccessProbe implements AutoCloseable {
                         Endorsement.MERCHANT_DOMAIN,
                         spend.payee().key().encode(),
                         ownKey));
+        callMethod(WatchtowerMethods.GET_FEATURE_LEVEL, Empty.INSTANCE);
         callMethod(WatchtowerMethods.REPORT_VOTES, new VoteReport(true, bundle));
         callMethod(LedgerMethods.SUBMIT_EVIDENCE, evidence.encode());
         callMethod(WatchtowerMethods.SUBMIT_EVIDENCE, evidence);

@@ -85,6 +85,31 @@ class WatchtowerNodeTest {
         assertThat(feed).allMatch(Evidence::verify);
     }
 
+    /** The second watchtower never states its level, like one of 0.4.0. */
+    @Test
+    void sendsCompactBundlesOnlyToAWatchtowerThatHasStatedItsLevel() {
+        simulation.getNetwork().dropMessages(message -> message.hasMethod(WatchtowerMethods.GET_FEATURE_LEVEL)
+                && message.destination().equals(WATCHTOWERS.getLast()));
+        List<Endpoint> compactReceivers = new ArrayList<>();
+        simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest()
+                    && message.hasMethod(WatchtowerMethods.REPORT_VOTES)
+                    && CertificateBundle.isCompact(message.decodeRequest(WatchtowerMethods.REPORT_VOTES).encodedBundle())) {
+                compactReceivers.add(message.destination());
+            }
+        });
+        var client = new WatchtowerClient(gateway, directory);
+
+        for (Certificate certificate : List.of(certify(0, 100, 0, 1, 2), certify(0, 100, 2, 3, 4))) {
+            client.reportVotes(0, new CertificateBundle(List.of(certificate)).encode(/* isCompact= */ true));
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(compactReceivers).containsExactly(WATCHTOWERS.getFirst());
+        assertThat(firstNode.getStatus().get("evidence_count")).hasToString("1");
+        assertThat(listConvicted()).containsExactlyElementsOf(listOperators(2, 3));
+    }
+
     @Test
     void findsNoEquivocationInAdjacentRangesSplitVotesAndLateVotes() {
         Payment repeated = network.createPayment(owner, lock, 0, 100);

@@ -1,5 +1,6 @@
 package org.signonce.gateway.store;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class CertificateStore {
     private final NetworkDirectory directory;
     private final Outbox outbox;
     private final LedgerTimeBound timeBound;
+    private final BooleanSupplier permitsCompactBundles;
 
     /** What has become of a certificate. */
     public enum Result {
@@ -29,11 +31,12 @@ public final class CertificateStore {
     }
 
     public CertificateStore(
-            Environment environment, NetworkDirectory directory, Outbox outbox, LedgerTimeBound timeBound) {
+            Environment environment, NetworkDirectory directory, Outbox outbox, LedgerTimeBound timeBound, BooleanSupplier permitsCompactBundles) {
         this.environment = environment;
         this.directory = directory;
         this.outbox = outbox;
         this.timeBound = timeBound;
+        this.permitsCompactBundles = permitsCompactBundles;
     }
 
     /**
@@ -59,9 +62,10 @@ public final class CertificateStore {
                 results.stream().map(CollectionResult.Certified::request).toList();
         List<Certificate> certificates =
                 results.stream().map(CollectionResult.Certified::certificate).toList();
+        boolean isCompact = permitsCompactBundles.getAsBoolean();
         environment.offloadIfLarge(
                 certificates.size(),
-                () -> new CertificateBundle(certificates).encode(),
+                () -> new CertificateBundle(certificates).encode(isCompact),
                 bundle -> outbox.append(
                         partition,
                         getTimeBoundMillis(),

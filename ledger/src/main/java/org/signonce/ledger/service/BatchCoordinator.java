@@ -1,5 +1,7 @@
 package org.signonce.ledger.service;
 
+import org.signonce.runtime.rpc.Endpoint;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * restart. The wall clock only chooses a delay between that and one interval, so a wrong clock can neither stall the
  * ledger nor speed it up by more than 5%.
  *
- * <p>On a network of an earlier release, it schedules the newest rules once every primary has shown that it knows them. It
+ * <p>On a network of an earlier release, it schedules the newest rules once every node has shown that it knows them. It
  * logs the height before it tells the others, and closes no batch until all have logged it.
  */
 public final class BatchCoordinator {
@@ -43,8 +45,8 @@ public final class BatchCoordinator {
     private final NetworkParameters parameters;
     private final Histogram sealDuration;
 
-    /** The partitions that answered the newest probe for rules version 5. */
-    private final Set<Integer> upgradedPartitions = new HashSet<>();
+    /** The nodes that answered the newest probe for rules version 5. */
+    private final Set<Endpoint> upgradedNodes = new HashSet<>();
 
     private boolean areRulesAnnounced;
 
@@ -77,7 +79,7 @@ public final class BatchCoordinator {
     /** Tells all partitions about a seal that is committed here, and schedules the next batch. */
     private void announceSeal(BatchMethods.Seal seal) {
         if (getRulesHeight(5) == 0) {
-            probePartitions();
+            probeNodes();
         }
         long height = seal.height() + 1;
         long intervalNanos = TimeUnit.MILLISECONDS.toNanos(parameters.batchIntervalMillis());
@@ -93,28 +95,29 @@ public final class BatchCoordinator {
                         () -> announceRules(height)));
     }
 
-    private void probePartitions() {
-        upgradedPartitions.clear();
-        IntStream.range(0, routing.getPartitionCount())
-                .forEach(index -> environment
-                        .getNetwork()
-                        .call(
-                                routing.getPrimary(index),
-                                BatchMethods.SCHEDULE_RULES_5,
-                                0L,
-                                BatchMethods.CALL_TIMEOUT,
-                                result -> {
-                                    if (result instanceof CallResult.Success<Empty>) {
-                                        upgradedPartitions.add(index);
-                                    }
-                                }));
+    private void probeNodes() {
+        upgradedNodes.clear();
+        for (Endpoint node : listNodes()) {
+            environment.getNetwork().call(node, BatchMethods.SCHEDULE_RULES_5, 0L, BatchMethods.CALL_TIMEOUT, result -> {
+                if (result instanceof CallResult.Success<Empty>) {
+                    upgradedNodes.add(node);
+                }
+            });
+        }
+    }
+
+    /** Includes the mirrors, which read the log to answer watchtowers. */
+    private List<Endpoint> listNodes() {
+        return routing.directory().ledgerPartitions().stream()
+                .flatMap(nodes -> Stream.concat(Stream.of(nodes.primary()), Stream.ofNullable(nodes.mirror())))
+                .toList();
     }
 
     /** Runs batch {@code height} once every partition has logged the height of each scheduled rules version. */
     private void announceRules(long height) {
         // Each partition starts version 4 by itself.
         for (int version : List.of(2, 3, 5)) {
-            if (getRulesHeight(version) == 0 && upgradedPartitions.size() == routing.getPartitionCount()) {
+            if (getRulesHeight(version) == 0 && upgradedNodes.containsAll(listNodes())) {
                 // After a restart, some partitions may already have opened batch height + 1.
                 partition.execute(new Command.ScheduleRules(version, height + 2));
                 areRulesAnnounced = false;

@@ -79,7 +79,7 @@ final class BatchMethods {
     static final Method<Long, Empty> SCHEDULE_RULES_3 = new Method<>(
             387, "ledger.schedule_rules_3", Access.SAME_ORGANIZATION, LedgerMethods.NUMBER_CODEC, Empty.CODEC);
 
-    /** The same for rules version 5. */
+    /** The same for rules version 5. A mirror answers it too, and changes nothing. */
     static final Method<Long, Empty> SCHEDULE_RULES_5 = new Method<>(
             365, "ledger.schedule_rules_5", Access.SAME_ORGANIZATION, LedgerMethods.NUMBER_CODEC, Empty.CODEC);
 

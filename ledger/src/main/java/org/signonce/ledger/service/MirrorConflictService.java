@@ -1,5 +1,6 @@
 package org.signonce.ledger.service;
 
+import org.signonce.protocol.codec.Empty;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +55,7 @@ public final class MirrorConflictService {
     }
 
     public void start() {
+        environment.getNetwork().register(BatchMethods.SCHEDULE_RULES_5, (_, _, responder) -> responder.respond(Empty.INSTANCE));
         serveQuery(
                 OverlapMethods.FIND_OVERLAPS,
                 (ranges, callback) -> indexer.submitLookup(

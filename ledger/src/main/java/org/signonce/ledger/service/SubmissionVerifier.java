@@ -83,7 +83,7 @@ final class SubmissionVerifier {
         List<Certificate> accepted = new ArrayList<>(codes.length);
         List<MemberSet> voters = new ArrayList<>(codes.length);
         boolean hasSurplusVotes = false;
-        // Compression pays only for the widest committees, which no earlier release supports.
+        // Compression pays only for the repeated trees of the widest committees.
         boolean isCompressed = false;
         for (int index = 0; index < codes.length; index++) {
             Certificate certificate = certificates.get(index);
@@ -103,7 +103,7 @@ final class SubmissionVerifier {
             }
         }
         byte[] encoded = hasSurplusVotes || accepted.size() < certificates.size()
-                ? new CertificateBundle(accepted).encode()
+                ? new CertificateBundle(accepted).encode(CertificateBundle.isCompact(bundle.encoded()))
                 : bundle.encoded();
         List<SignedSpend> spends =
                 accepted.stream().map(Certificate::signedSpend).toList();

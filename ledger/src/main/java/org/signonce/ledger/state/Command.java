@@ -41,7 +41,7 @@ public sealed interface Command extends Encodable {
         int tag = reader.readByte();
         return switch (tag) {
             case Genesis.TAG -> Genesis.readFields(reader);
-            case SettleCertificates.TAG, SettleCertificates.ACQUIRER_TAG, SettleCertificates.COMPRESSED_TAG ->
+            case SettleCertificates.TAG, SettleCertificates.ACQUIRER_TAG, SettleCertificates.COMPRESSED_TAG, SettleCertificates.COMPACT_TAG ->
                 SettleCertificates.readFields(reader, tag);
             case RunOperations.TAG -> RunOperations.readFields(reader);
             case RecordEvidence.TAG -> new RecordEvidence(Evidence.readFrom(reader));
@@ -142,11 +142,13 @@ public sealed interface Command extends Encodable {
         private static final int TAG = 2;
         private static final int ACQUIRER_TAG = 10;
         private static final int COMPRESSED_TAG = 30;
+        /** Holds a compact bundle, and each set of voters once for all adjacent certificates that have it. */
+        private static final int COMPACT_TAG = 37;
 
         /** Only a network under rules version 3 may log a command that {@code isCompressed}. */
         public static SettleCertificates create(
                 byte[] encodedBundle, boolean isCompressed, List<SignedSpend> spends, MemberSet[] voters) {
-            byte[] compressedBundle = isCompressed ? BundleCompression.compressBundle(encodedBundle) : null;
+            byte[] compressedBundle = isCompressed && !CertificateBundle.isCompact(encodedBundle) ? BundleCompression.compressBundle(encodedBundle) : null;
             return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, /* isFromAcquirer= */ false);
         }
 
@@ -155,16 +157,24 @@ public sealed interface Command extends Encodable {
             byte[] encodedBundle = compressedBundle == null
                     ? readPayload(reader)
                     : BundleCompression.decompressBundle(compressedBundle);
-            boolean isFromAcquirer = compressedBundle == null ? tag == ACQUIRER_TAG : reader.readBoolean();
+            boolean isFromAcquirer = tag == TAG || tag == ACQUIRER_TAG ? tag == ACQUIRER_TAG : reader.readBoolean();
             List<SignedSpend> spends =
                     CertificateBundle.readSpends(new ByteReader(reader.getNetworkId(), encodedBundle));
             MemberSet[] voters = new MemberSet[spends.size()];
-            Arrays.setAll(voters, _ -> MemberSet.readFrom(reader));
+            for (int start = 0, end; start < voters.length; start = end) {
+                end = start + 1 + (tag == COMPACT_TAG ? reader.readBoundedInt("repeat count", voters.length - start - 1) : 0);
+                Arrays.fill(voters, start, end, MemberSet.readFrom(reader));
+            }
             return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, isFromAcquirer);
         }
 
         public static boolean hasTag(byte[] encodedCommand) {
-            return encodedCommand[0] == TAG || encodedCommand[0] == ACQUIRER_TAG || encodedCommand[0] == COMPRESSED_TAG;
+            int tag = encodedCommand[0];
+            return tag == TAG || tag == ACQUIRER_TAG || tag == COMPRESSED_TAG || tag == COMPACT_TAG;
+        }
+
+        public boolean isCompact() {
+            return CertificateBundle.isCompact(encodedBundle);
         }
 
         public SettleCertificates markFromAcquirer() {
@@ -190,13 +200,22 @@ public sealed interface Command extends Encodable {
 
         @Override
         public void writeTo(ByteWriter writer) {
-            if (compressedBundle == null) {
+            if (isCompact()) {
+                writer.writeByte(COMPACT_TAG).writeBytes(encodedBundle).writeBoolean(isFromAcquirer);
+            } else if (compressedBundle == null) {
                 writer.writeByte(isFromAcquirer ? ACQUIRER_TAG : TAG).writeBytes(encodedBundle);
             } else {
                 writer.writeByte(COMPRESSED_TAG).writeBytes(compressedBundle).writeBoolean(isFromAcquirer);
             }
-            for (MemberSet members : voters) {
-                writer.write(members);
+            for (int start = 0, end; start < voters.length; start = end) {
+                end = start + 1;
+                if (isCompact()) {
+                    while (end < voters.length && voters[end].equals(voters[start])) {
+                        end++;
+                    }
+                    writer.writeVarint(end - start - 1L);
+                }
+                writer.write(voters[start]);
             }
         }
     }

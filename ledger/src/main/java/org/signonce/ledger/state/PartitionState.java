@@ -143,6 +143,9 @@ public final class PartitionState {
         if (command instanceof Command.RunOperations(List<SignedOperation> operations)) {
             return operations.stream().anyMatch(signed -> awaitsRules(signed.operation()));
         }
+        if (command instanceof Command.SettleCertificates certificates) {
+            return certificates.isCompact() && !data.batch().isVersion5();
+        }
         return !data.batch().isVersion3()
                 && (command instanceof Command.ReleaseCoins
                         || command instanceof Command.RecordEvidence(Evidence.DeniedVote _));

@@ -46,9 +46,9 @@ final class VoteReporter {
         }
         votesByGroup.forEach((group, votes) -> environment.offloadIfLarge(
                 votes.size(),
-                () -> new CertificateBundle(votes).encode(),
+                () -> new CertificateBundle(votes).encode(/* isCompact= */ true),
                 bundle -> watchtowers.reportVotes(group, bundle)));
         conflictsByGroup.forEach(
-                (group, votes) -> watchtowers.reportConflicts(group, new CertificateBundle(votes).encode()));
+                (group, votes) -> watchtowers.reportConflicts(group, new CertificateBundle(votes).encode(/* isCompact= */ true)));
     }
 }

@@ -1,5 +1,9 @@
 package org.signonce.client.watchtower;
 
+import org.signonce.protocol.api.watchtower.WatchtowerMethods;
+import org.signonce.protocol.api.watchtower.VoteReport;
+import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.CertificateBundle;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import org.signonce.protocol.codec.Empty;
@@ -14,8 +18,10 @@ import org.signonce.runtime.rpc.Endpoint;
 final class ReportQueue {
     private static final int MAX_CALLS_IN_FLIGHT = 64;
     private static final long MAX_QUEUED_BYTES = 16 << 20;
+    private static final Duration LEVEL_POLL_INTERVAL = Duration.ofSeconds(5);
 
     private final Environment environment;
+    private final NetworkId networkId;
     private final Endpoint endpoint;
     private final Backoff backoff;
     private final Counter droppedReports;
@@ -24,9 +30,12 @@ final class ReportQueue {
     private int callsInFlight;
     private boolean failing;
     private boolean backingOff;
+    private long featureLevel;
+    private long nextLevelPollMillis = Long.MIN_VALUE;
 
-    ReportQueue(Environment environment, Endpoint endpoint) {
+    ReportQueue(Environment environment, NetworkId networkId, Endpoint endpoint) {
         this.environment = environment;
+        this.networkId = networkId;
         this.endpoint = endpoint;
         this.backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1), environment.getRandom());
         this.droppedReports = environment
@@ -57,7 +66,36 @@ final class ReportQueue {
             callsInFlight++;
             environment
                     .getNetwork()
-                    .call(endpoint, request, WatchtowerClient.CALL_TIMEOUT, result -> handleResult(request, result));
+                    .call(endpoint, adaptRequest(request), WatchtowerClient.CALL_TIMEOUT, result -> handleResult(request, result));
+        }
+    }
+
+    /** Expands a compact bundle unless the watchtower has stated that it decodes those. */
+    private EncodedRequest<Empty> adaptRequest(EncodedRequest<Empty> request) {
+        if (featureLevel > 0 || !request.method().equals(WatchtowerMethods.REPORT_VOTES)) {
+            return request;
+        }
+        VoteReport report = VoteReport.CODEC.decode(networkId, request.body());
+        if (!CertificateBundle.isCompact(report.encodedBundle())) {
+            return request;
+        }
+        pollFeatureLevel();
+        var expanded = new CertificateBundle(
+                CertificateBundle.CODEC.decode(networkId, report.encodedBundle()).certificates());
+        return EncodedRequest.of(
+                WatchtowerMethods.REPORT_VOTES, new VoteReport(report.conflictRefused(), expanded.encode()));
+    }
+
+    private void pollFeatureLevel() {
+        if (environment.getMonotonicMillis() >= nextLevelPollMillis) {
+            nextLevelPollMillis = environment.getMonotonicMillis() + LEVEL_POLL_INTERVAL.toMillis();
+            environment
+                    .getNetwork()
+                    .call(endpoint, WatchtowerMethods.GET_FEATURE_LEVEL, Empty.INSTANCE, LEVEL_POLL_INTERVAL, result -> {
+                        if (result instanceof CallResult.Success<Long>(Long level)) {
+                            featureLevel = level;
+                        }
+                    });
         }
     }
 
@@ -71,6 +109,8 @@ final class ReportQueue {
             queuedBytes += request.body().length;
             startBackoff();
         } else {
+            // The watchtower may have been replaced by one of an earlier release.
+            featureLevel = 0;
             droppedReports.increment();
         }
         sendQueued();

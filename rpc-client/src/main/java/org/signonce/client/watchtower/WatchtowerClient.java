@@ -40,7 +40,7 @@ public final class WatchtowerClient {
     }
 
     /**
-     * Sends an encoded {@code CertificateBundle} to every member of a group. Never blocks: each member has a bounded
+     * Sends an encoded {@code CertificateBundle}, which may be compact, to every member of a group. Never blocks: each member has a bounded
      * queue with retries, which drops its oldest reports while the member is down.
      *
      * @param groupIndex {@link NetworkDirectory#getWatchtowerGroupIndex} of every spend in the bundle
@@ -116,7 +116,7 @@ public final class WatchtowerClient {
             Map<Endpoint, ReportQueue> queueByEndpoint, int groupIndex, EncodedRequest<Empty> request) {
         for (Endpoint member : directory.watchtowerGroups().get(groupIndex).members()) {
             queueByEndpoint
-                    .computeIfAbsent(member, endpoint -> new ReportQueue(environment, endpoint))
+                    .computeIfAbsent(member, endpoint -> new ReportQueue(environment, directory.parameters().networkId(), endpoint))
                     .add(request);
         }
     }

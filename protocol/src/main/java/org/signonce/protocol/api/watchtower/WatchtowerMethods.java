@@ -1,5 +1,8 @@
 package org.signonce.protocol.api.watchtower;
 
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.ByteReader;
 import java.util.List;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Statement;
@@ -28,6 +31,16 @@ public final class WatchtowerMethods {
     /** Responds once the evidence is verified and durable. */
     public static final Method<Evidence, Empty> SUBMIT_EVIDENCE =
             new Method<>(502, "watchtower.submit_evidence", Access.PUBLIC, Evidence.CODEC, Empty.CODEC);
+
+    /** A watchtower of this level decodes compact bundles. One of 0.4.0 lacks {@link #GET_FEATURE_LEVEL}, and has level 0. */
+    public static final long FEATURE_LEVEL = 1;
+
+    public static final Method<Empty, Long> GET_FEATURE_LEVEL = new Method<>(
+            508,
+            "watchtower.get_feature_level",
+            Access.PUBLIC,
+            Empty.CODEC,
+            new Codec<>(ByteWriter::writeVarint, ByteReader::readVarint));
 
     private WatchtowerMethods() {}
 }
