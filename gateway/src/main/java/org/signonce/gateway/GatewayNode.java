@@ -1,6 +1,5 @@
 package org.signonce.gateway;
 
-import org.signonce.gateway.settlement.CompactBundleSwitch;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +40,7 @@ import org.signonce.gateway.reversal.ReservedShare;
 import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
+import org.signonce.gateway.settlement.CompactBundleSwitch;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.gateway.store.CertificateStore;
 import org.signonce.gateway.store.Fingerprints;
@@ -156,8 +156,8 @@ public final class GatewayNode implements Node {
         FingerprintLogImporter.importLog(environment.getStorage(), networkId, paymentIds);
         var compactBundles = new CompactBundleSwitch(environment, ledger, () -> paymentIds.getLayout() > 0);
         compactBundles.start();
-        CertificateStore certificates =
-                new CertificateStore(environment, directory, certificateOutbox, receiver.getTimeBound(), compactBundles::isOn);
+        CertificateStore certificates = new CertificateStore(
+                environment, directory, certificateOutbox, receiver.getTimeBound(), compactBundles::isOn);
         var transport = new MixedGroupTransport(environment.getNetwork(), membership, certificateOutbox, certificates);
         var fingerprints = new Fingerprints(secrets.deriveFingerprintSeed(networkId));
         PaymentIdHomes homes = new PaymentIdHomes(environment, networkId, groups, fingerprints, paymentIds, transport);

@@ -1,11 +1,5 @@
 package org.signonce.ledger;
 
-import org.signonce.runtime.rpc.CallResult;
-import org.signonce.protocol.rpc.ErrorCode;
-import org.signonce.protocol.api.ledger.Receipt;
-import org.signonce.protocol.CertificateBundle;
-import org.signonce.client.ledger.LedgerClient;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -19,11 +13,14 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.client.ledger.LedgerClient;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.SignedHeader;
 import org.signonce.protocol.SignedSpend;
@@ -39,12 +36,15 @@ import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PageRequest;
+import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.storage.DiskFile;
@@ -157,7 +157,8 @@ class ActivationTest {
                 callback -> client.submitBundle(ledger.getPartition(lock), bundle, callback);
         assertThat(ledger.tryCall(submission))
                 .isInstanceOfSatisfying(
-                        CallResult.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+                        CallResult.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
 
         ledger.releasedMachines.clear();
         ledger.restartAll();

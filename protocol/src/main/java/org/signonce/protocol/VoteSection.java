@@ -1,6 +1,5 @@
 package org.signonce.protocol;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -8,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
@@ -41,7 +41,8 @@ final class VoteSection {
         boolean canAddLeaves(Entry other) {
             return tree.equals(other.tree)
                     && IntStream.range(0, spendIndexByLeaf.length)
-                            .allMatch(leaf -> spendIndexByLeaf[leaf] == NO_SPEND || other.spendIndexByLeaf[leaf] == NO_SPEND);
+                            .allMatch(leaf ->
+                                    spendIndexByLeaf[leaf] == NO_SPEND || other.spendIndexByLeaf[leaf] == NO_SPEND);
         }
 
         void addLeaves(Entry other) {
@@ -106,11 +107,12 @@ final class VoteSection {
         }
         Map<SignedRoot, List<Entry>> entriesByRoot = new LinkedHashMap<>();
         for (Entry entry : entries) {
-            entry.roots.forEach(root -> entriesByRoot.computeIfAbsent(root, _ -> new ArrayList<>()).add(entry));
+            entry.roots.forEach(root ->
+                    entriesByRoot.computeIfAbsent(root, _ -> new ArrayList<>()).add(entry));
         }
         Map<List<Entry>, List<SignedRoot>> rootsByEntries = new LinkedHashMap<>();
-        entriesByRoot.forEach(
-                (root, parts) -> rootsByEntries.computeIfAbsent(parts, _ -> new ArrayList<>()).add(root));
+        entriesByRoot.forEach((root, parts) ->
+                rootsByEntries.computeIfAbsent(parts, _ -> new ArrayList<>()).add(root));
         List<Entry> merged = new ArrayList<>();
         rootsByEntries.forEach((parts, roots) -> {
             Entry joined = null;

@@ -165,16 +165,23 @@ class CertificateBundleTest {
     @Test
     void storesARootOnceThatSeveralSignedTreesHold() {
         List<Certificate> whole = certifyTogether(8);
-        List<SignedRoot> roots = whole.getFirst().votes().stream().map(Vote::root).toList();
+        List<SignedRoot> roots =
+                whole.getFirst().votes().stream().map(Vote::root).toList();
         VoteTree tree = roots.getFirst().tree();
         List<SignedTree> signedTrees = List.of(new SignedTree(tree, roots), new SignedTree(tree, roots.subList(1, 3)));
         List<Certificate> decoded = decodeCompact(IntStream.range(0, 8)
-                .mapToObj(index -> new Certificate(whole.get(index).signedSpend(), VoteList.of(signedTrees.get(index % 2), index)))
+                .mapToObj(index ->
+                        new Certificate(whole.get(index).signedSpend(), VoteList.of(signedTrees.get(index % 2), index)))
                 .toList());
 
-        assertThat(decoded.stream().flatMap(certificate -> certificate.votes().stream()).map(Vote::root).distinct()).hasSize(3);
+        assertThat(decoded.stream()
+                        .flatMap(certificate -> certificate.votes().stream())
+                        .map(Vote::root)
+                        .distinct())
+                .hasSize(3);
         assertThat(decoded)
-                .extracting(certificate -> certificate.findVoters(network.committee).size())
+                .extracting(
+                        certificate -> certificate.findVoters(network.committee).size())
                 .containsExactly(3, 2, 3, 2, 3, 2, 3, 2);
     }
 

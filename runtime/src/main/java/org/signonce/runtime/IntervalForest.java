@@ -1,7 +1,7 @@
 package org.signonce.runtime;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -9,6 +9,9 @@ import java.util.function.IntConsumer;
 /**
  * One insert-only interval tree per key, in primitive arrays. The trees are treaps with secret priorities, so an owner
  * cannot slow down queries by the order in which it spends. A module that uses this class declares fastutil itself.
+ *
+ * <p>Wallets spend from left to right, so nearly every interval lies above all earlier ones of its key. Such an interval only joins
+ * a list, and a query for one reads only the table of keys. The list enters the tree when another insertion or query needs it.
  */
 public final class IntervalForest {
     /** The longs of a node that the caller may use. */
@@ -20,20 +23,28 @@ public final class IntervalForest {
     private static final int CHILDREN = START + 3;
     private static final int NODE_LONGS = START + 4;
 
-    /** A node and its share of the root table. */
+    /** A node and its share of the table of keys. */
     public static final int NODE_BYTES = NODE_LONGS * Long.BYTES + 32;
 
     private static final int CHUNK_NODES = 1024;
     private static final int NONE = 0;
 
+    /** The {@link #SUBTREE_END} of a node in a list. Its {@link #CHILDREN} is the previous node of the list, or the tree's root. */
+    private static final long LISTED = -1;
+
+    /** Stands for this end and all higher ones. */
+    private static final long SATURATED_END = 0xffff_ffffL;
+
     private final long salt;
-    private final Long2IntOpenHashMap rootByKey;
+    /** The highest end, above the newest node of the list or else the root. */
+    private final Long2LongOpenHashMap headsByKey;
+
     private final List<long[]> chunks = new ArrayList<>();
     private int nodeCount;
 
     public IntervalForest(long salt, int expectedKeyCount) {
         this.salt = salt;
-        this.rootByKey = new Long2IntOpenHashMap(expectedKeyCount);
+        this.headsByKey = new Long2LongOpenHashMap(expectedKeyCount);
     }
 
     /** Adds {@code [start, end)} and returns its node. */
@@ -44,21 +55,49 @@ public final class IntervalForest {
         }
         set(node, START, start);
         set(node, END, end);
-        set(node, SUBTREE_END, end);
-        int root = rootByKey.put(key, node);
-        if (root != NONE) {
-            rootByKey.put(key, insertBelow(root, node));
+        long head = headsByKey.get(key);
+        long highestEnd = Math.max(head >>> 32, Math.min(end, SATURATED_END));
+        if (isAboveAll(head, start)) {
+            set(node, SUBTREE_END, LISTED);
+            set(node, CHILDREN, (int) head);
+            headsByKey.put(key, highestEnd << 32 | node);
+        } else {
+            headsByKey.put(key, highestEnd << 32 | insertBelow(buildTree((int) head), link(node, NONE, NONE)));
         }
         return node;
     }
 
-    /** Visits the nodes of {@code key} that overlap {@code [start, end)}. */
+    /** Visits the nodes of {@code key} that overlap {@code [start, end)}. Like an insertion, it may change the forest. */
     public void forEachOverlap(long key, long start, long end, IntConsumer visitor) {
-        visitOverlaps(rootByKey.get(key), start, end, visitor);
+        long head = headsByKey.get(key);
+        if (!isAboveAll(head, start)) {
+            int root = buildTree((int) head);
+            headsByKey.put(key, (head & (SATURATED_END << 32)) | root);
+            visitOverlaps(root, start, end, visitor);
+        }
+    }
+
+    private static boolean isAboveAll(long head, long start) {
+        return head >>> 32 <= Math.min(start, SATURATED_END - 1);
+    }
+
+    /** Moves the list that ends with {@code head} into its tree, and returns the root. */
+    private int buildTree(int head) {
+        int root = head;
+        while (get(root, SUBTREE_END) == LISTED) {
+            root = (int) get(root, CHILDREN);
+        }
+        int firstRoot = root;
+        for (int node = head; node != firstRoot; ) {
+            int previous = (int) get(node, CHILDREN);
+            root = insertBelow(root, link(node, NONE, NONE));
+            node = previous;
+        }
+        return root;
     }
 
     public int getKeyCount() {
-        return rootByKey.size();
+        return headsByKey.size();
     }
 
     public int getNodeCount() {

@@ -31,6 +31,44 @@ class IntervalForestTest {
         }
     }
 
+    /** Most intervals follow the previous one of their key, and the ends of some keys pass 32 bits. */
+    @Test
+    void findsTheSameOverlapsAsALinearScanWhenMostIntervalsAscend() {
+        Random random = new Random(2);
+        IntervalForest forest = new IntervalForest(random.nextLong(), 0);
+        List<Interval> intervals = new ArrayList<>();
+        long[] nextStarts = {0, 0, (1L << 31) - 500, (1L << 32) - 500, (1L << 32) - 2, 1L << 40};
+        for (int step = 0; step < 6_000; step++) {
+            int key = random.nextInt(nextStarts.length);
+            long start = Math.max(0, nextStarts[key] - (random.nextInt(12) == 0 ? random.nextInt(60) : 0));
+            long end = start + 1 + random.nextInt(3);
+            if (random.nextBoolean()) {
+                List<Integer> found = new ArrayList<>();
+                forest.forEachOverlap(key, start, end, found::add);
+                assertThat(found.stream().sorted().toList())
+                        .isEqualTo(intervals.stream()
+                                .filter(other -> other.key() == key && other.start() < end && start < other.end())
+                                .map(Interval::node)
+                                .toList());
+            } else {
+                intervals.add(new Interval(key, start, end, forest.insert(key, start, end)));
+                nextStarts[key] = Math.max(nextStarts[key], end + random.nextInt(2));
+            }
+        }
+    }
+
+    @Test
+    void findsALowIntervalAmongManyAscendingOnes() {
+        IntervalForest forest = new IntervalForest(7, 0);
+        for (int offset = 0; offset < 300_000; offset++) {
+            forest.insert(1, offset, offset + 1);
+        }
+
+        List<Integer> found = new ArrayList<>();
+        forest.forEachOverlap(1, 0, 2, found::add);
+        assertThat(found).containsExactly(1, 2);
+    }
+
     /** An unbalanced tree would overflow the stack on this order. */
     @Test
     void staysBalancedWhenTheLastCoinIsSpentFirstAndTheRestInOrder() {

@@ -337,7 +337,8 @@ final class OverlapDetector {
     /** Returns the encoded bundle. Querying and adding in one step ensures that of two conflicting spends the later one finds the earlier. */
     private byte[] addVerified(
             ReportSource source, boolean conflictRefused, List<Certificate> certificates, Runnable onFinished) {
-        VoteIndex.Bundle bundle = new VoteIndex.Bundle(new CertificateBundle(certificates).encode(/* isCompact= */ true), true, source);
+        VoteIndex.Bundle bundle =
+                new VoteIndex.Bundle(new CertificateBundle(certificates).encode(/* isCompact= */ true), true, source);
         List<Comparison> comparisons = new ArrayList<>();
         BitSet indexed = new BitSet();
         for (int spendIndex = 0; spendIndex < certificates.size(); spendIndex++) {

@@ -133,7 +133,9 @@ public final class WatchtowerNode implements Node {
 
         Network network = environment.getNetwork();
         relay.registerMethods();
-        network.register(WatchtowerMethods.GET_FEATURE_LEVEL, (_, _, responder) -> responder.respond(WatchtowerMethods.FEATURE_LEVEL));
+        network.register(
+                WatchtowerMethods.GET_FEATURE_LEVEL,
+                (_, _, responder) -> responder.respond(WatchtowerMethods.FEATURE_LEVEL));
         network.register(WatchtowerMethods.REPORT_VOTES, this::handleReport);
         network.register(WatchtowerMethods.READ_FEED, (_, query, responder) -> openedFeed.read(query, responder));
 

@@ -88,13 +88,16 @@ class WatchtowerNodeTest {
     /** The second watchtower never states its level, like one of 0.4.0. */
     @Test
     void sendsCompactBundlesOnlyToAWatchtowerThatHasStatedItsLevel() {
-        simulation.getNetwork().dropMessages(message -> message.hasMethod(WatchtowerMethods.GET_FEATURE_LEVEL)
-                && message.destination().equals(WATCHTOWERS.getLast()));
+        simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(WatchtowerMethods.GET_FEATURE_LEVEL)
+                        && message.destination().equals(WATCHTOWERS.getLast()));
         List<Endpoint> compactReceivers = new ArrayList<>();
         simulation.getNetwork().addObserver(message -> {
             if (message.isRequest()
                     && message.hasMethod(WatchtowerMethods.REPORT_VOTES)
-                    && CertificateBundle.isCompact(message.decodeRequest(WatchtowerMethods.REPORT_VOTES).encodedBundle())) {
+                    && CertificateBundle.isCompact(message.decodeRequest(WatchtowerMethods.REPORT_VOTES)
+                            .encodedBundle())) {
                 compactReceivers.add(message.destination());
             }
         });

@@ -130,7 +130,9 @@ final class PartitionSubmitter {
             certificates.addAll(decoded);
             certificateCounts.add(decoded.size());
         }
-        return new Submission(new CertificateBundle(certificates).encode(payloads.stream().anyMatch(CertificateBundle::isCompact)), certificateCounts);
+        return new Submission(
+                new CertificateBundle(certificates).encode(payloads.stream().anyMatch(CertificateBundle::isCompact)),
+                certificateCounts);
     }
 
     private void sendSubmission(List<OutboxEntry> taken, List<byte[]> payloads, Submission submission) {

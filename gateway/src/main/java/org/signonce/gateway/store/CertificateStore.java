@@ -1,11 +1,11 @@
 package org.signonce.gateway.store;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.LedgerTimeBound;
@@ -31,7 +31,11 @@ public final class CertificateStore {
     }
 
     public CertificateStore(
-            Environment environment, NetworkDirectory directory, Outbox outbox, LedgerTimeBound timeBound, BooleanSupplier permitsCompactBundles) {
+            Environment environment,
+            NetworkDirectory directory,
+            Outbox outbox,
+            LedgerTimeBound timeBound,
+            BooleanSupplier permitsCompactBundles) {
         this.environment = environment;
         this.directory = directory;
         this.outbox = outbox;

@@ -1,7 +1,5 @@
 package org.signonce.ledger.service;
 
-import org.signonce.runtime.rpc.Endpoint;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.state.BatchArchive;
 import org.signonce.ledger.state.Command;
@@ -22,6 +21,7 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Histogram;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,11 +98,13 @@ public final class BatchCoordinator {
     private void probeNodes() {
         upgradedNodes.clear();
         for (Endpoint node : listNodes()) {
-            environment.getNetwork().call(node, BatchMethods.SCHEDULE_RULES_5, 0L, BatchMethods.CALL_TIMEOUT, result -> {
-                if (result instanceof CallResult.Success<Empty>) {
-                    upgradedNodes.add(node);
-                }
-            });
+            environment
+                    .getNetwork()
+                    .call(node, BatchMethods.SCHEDULE_RULES_5, 0L, BatchMethods.CALL_TIMEOUT, result -> {
+                        if (result instanceof CallResult.Success<Empty>) {
+                            upgradedNodes.add(node);
+                        }
+                    });
         }
     }
 

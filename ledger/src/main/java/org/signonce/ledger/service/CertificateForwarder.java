@@ -55,7 +55,8 @@ final class CertificateForwarder {
                         TreeMap::new,
                         Collectors.toList()))
                 .forEach((group, selected) -> environment.offload(
-                        () -> new CertificateBundle(selected).encode(/* isCompact= */ true), bundle -> reporter.accept(group, bundle)));
+                        () -> new CertificateBundle(selected).encode(/* isCompact= */ true),
+                        bundle -> reporter.accept(group, bundle)));
     }
 
     void forwardStatements(List<CoinRelease> releases) {

@@ -1,6 +1,5 @@
 package org.signonce.ledger.service;
 
-import org.signonce.protocol.codec.Empty;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +14,7 @@ import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.OverlapMethods;
+import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
@@ -55,7 +55,9 @@ public final class MirrorConflictService {
     }
 
     public void start() {
-        environment.getNetwork().register(BatchMethods.SCHEDULE_RULES_5, (_, _, responder) -> responder.respond(Empty.INSTANCE));
+        environment
+                .getNetwork()
+                .register(BatchMethods.SCHEDULE_RULES_5, (_, _, responder) -> responder.respond(Empty.INSTANCE));
         serveQuery(
                 OverlapMethods.FIND_OVERLAPS,
                 (ranges, callback) -> indexer.submitLookup(

@@ -1,6 +1,7 @@
 package org.signonce.ledger.service;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -53,6 +54,12 @@ public final class SubmissionService {
     private static final int GROUP_BYTES = 400_000;
 
     /**
+     * Two workers verify as many certificates as the event loop applies. After an outage, more would only take the cores from the
+     * other processes of the machine.
+     */
+    private static final int MAX_VERIFYING_GROUPS = 2;
+
+    /**
      * @param isFromAcquirer whether the caller authenticated as an organization that runs gateways
      * @param orderedBytes what the submission has reserved in the {@link VerificationLane}
      * @param release frees the submission's share of the backlog
@@ -84,6 +91,8 @@ public final class SubmissionService {
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
     private final Counter overloadCounter;
     private final Histogram receiptLatency;
+    private final ArrayDeque<Runnable> waitingGroups = new ArrayDeque<>();
+    private int verifyingGroupCount;
     private List<Submission> openGroup = new ArrayList<>();
     private Cancellable groupTimer = () -> {};
     private int openGroupBytes;
@@ -231,7 +240,8 @@ public final class SubmissionService {
         } else if (method.equals(LedgerMethods.SUBMIT_CERTIFICATES)) {
             addToGroup(submission);
         } else {
-            verifyAndQueue(List.of(submission), () -> verifyAlone(submission, verification));
+            verifyAndQueue(
+                    List.of(submission), () -> verifyAlone(submission, verification), queue.reserveSlot(), () -> {});
         }
     }
 
@@ -244,9 +254,13 @@ public final class SubmissionService {
         }
     }
 
-    private void verifyAndQueue(List<Submission> submissions, Supplier<List<Action>> verification) {
-        Consumer<List<SubmissionQueue.Turn>> slot = queue.reserveSlot();
+    private void verifyAndQueue(
+            List<Submission> submissions,
+            Supplier<List<Action>> verification,
+            Consumer<List<SubmissionQueue.Turn>> slot,
+            Runnable onVerified) {
         environment.offload(verification, actions -> {
+            onVerified.run();
             submissions.forEach(submission -> lane.releaseOrdered(submission.orderedBytes()));
             queueActions(actions, slot);
         });
@@ -294,7 +308,19 @@ public final class SubmissionService {
         lastGroupNanos = environment.getMonotonicNanos();
         Map<Integer, Committee> committeesById =
                 partition.getView().getRegistry().getCommitteesById();
-        verifyAndQueue(group, () -> verifyGroup(group, committeesById));
+        Consumer<List<SubmissionQueue.Turn>> slot = queue.reserveSlot();
+        waitingGroups.add(() -> verifyAndQueue(group, () -> verifyGroup(group, committeesById), slot, () -> {
+            verifyingGroupCount--;
+            verifyWaitingGroups();
+        }));
+        verifyWaitingGroups();
+    }
+
+    private void verifyWaitingGroups() {
+        while (verifyingGroupCount < MAX_VERIFYING_GROUPS && !waitingGroups.isEmpty()) {
+            verifyingGroupCount++;
+            waitingGroups.remove().run();
+        }
     }
 
     /** Runs on a worker thread. */

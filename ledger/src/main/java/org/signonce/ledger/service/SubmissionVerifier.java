@@ -190,11 +190,11 @@ final class SubmissionVerifier {
         Set<PublicKey> remainingMembers = new HashSet<>(committee.operators());
         List<Statement> selected = new ArrayList<>();
         for (Statement statement : release.statements()) {
-            if (remainingMembers.remove(statement.operator()) && statement.verify()) {
+            if (remainingMembers.remove(statement.operator())) {
                 selected.add(statement);
             }
         }
-        return selected;
+        return Statement.selectValid(selected);
     }
 
     Verified verifyEvidence(byte[] submission) {

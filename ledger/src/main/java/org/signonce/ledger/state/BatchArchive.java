@@ -3,6 +3,7 @@ package org.signonce.ledger.state;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryFile;
@@ -75,7 +76,9 @@ public final class BatchArchive {
     private final SigningKey ledgerKey;
     private final HistoryFile history;
     private final LruCache<Batch> batches = new LruCache<>(CACHED_BATCH_COUNT);
-    private final LruCache<List<LockLeaf>> leafLists = new LruCache<>(CACHED_PAGE_COUNT);
+    /** Encoded, because a proof needs one leaf of a page, and decoded pages would be the garbage collector's largest work. */
+    private final LruCache<byte[]> leafBlobs = new LruCache<>(CACHED_PAGE_COUNT);
+
     private final LruCache<MerkleTree> subtrees = new LruCache<>(CACHED_PAGE_COUNT);
     private final LruCache<LongArrayList> blockLists = new LruCache<>(4);
     private final LruCache<List<PartitionSummary>> summaryLists = new LruCache<>(CACHED_SUMMARY_LIST_COUNT);
@@ -155,7 +158,10 @@ public final class BatchArchive {
                 .leafPages()
                 .get(leafIndex / LockIdPage.MAX_LOCK_IDS)
                 .pointer();
-        return readLeaves(pointer).get(leafIndex % LockIdPage.MAX_LOCK_IDS).fundingId();
+        ByteReader reader = openLeafPage(pointer);
+        reader.skip(LockLeaf.BYTES
+                * Objects.checkIndex(leafIndex % LockIdPage.MAX_LOCK_IDS, SnapshotParts.readInt(reader)));
+        return LockLeaf.readFrom(reader).fundingId();
     }
 
     /** Returns null until batch {@code height} is confirmed. */
@@ -234,7 +240,11 @@ public final class BatchArchive {
     }
 
     private List<LockLeaf> readLeaves(long pointer) {
-        return leafLists.getOrLoad(pointer, _ -> SnapshotParts.readAll(openBlob(pointer), LockLeaf::readFrom));
+        return SnapshotParts.readAll(openLeafPage(pointer), LockLeaf::readFrom);
+    }
+
+    private ByteReader openLeafPage(long pointer) {
+        return new ByteReader(parameters.networkId(), leafBlobs.getOrLoad(pointer, history::read));
     }
 
     private Batch loadBatch(long height) {

@@ -41,8 +41,10 @@ public sealed interface Command extends Encodable {
         int tag = reader.readByte();
         return switch (tag) {
             case Genesis.TAG -> Genesis.readFields(reader);
-            case SettleCertificates.TAG, SettleCertificates.ACQUIRER_TAG, SettleCertificates.COMPRESSED_TAG, SettleCertificates.COMPACT_TAG ->
-                SettleCertificates.readFields(reader, tag);
+            case SettleCertificates.TAG,
+                    SettleCertificates.ACQUIRER_TAG,
+                    SettleCertificates.COMPRESSED_TAG,
+                    SettleCertificates.COMPACT_TAG -> SettleCertificates.readFields(reader, tag);
             case RunOperations.TAG -> RunOperations.readFields(reader);
             case RecordEvidence.TAG -> new RecordEvidence(Evidence.readFrom(reader));
             case ReleaseCoins.TAG -> new ReleaseCoins(CoinRelease.LIST_CODEC.read(reader));
@@ -148,7 +150,9 @@ public sealed interface Command extends Encodable {
         /** Only a network under rules version 3 may log a command that {@code isCompressed}. */
         public static SettleCertificates create(
                 byte[] encodedBundle, boolean isCompressed, List<SignedSpend> spends, MemberSet[] voters) {
-            byte[] compressedBundle = isCompressed && !CertificateBundle.isCompact(encodedBundle) ? BundleCompression.compressBundle(encodedBundle) : null;
+            byte[] compressedBundle = isCompressed && !CertificateBundle.isCompact(encodedBundle)
+                    ? BundleCompression.compressBundle(encodedBundle)
+                    : null;
             return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, /* isFromAcquirer= */ false);
         }
 
@@ -162,7 +166,9 @@ public sealed interface Command extends Encodable {
                     CertificateBundle.readSpends(new ByteReader(reader.getNetworkId(), encodedBundle));
             MemberSet[] voters = new MemberSet[spends.size()];
             for (int start = 0, end; start < voters.length; start = end) {
-                end = start + 1 + (tag == COMPACT_TAG ? reader.readBoundedInt("repeat count", voters.length - start - 1) : 0);
+                end = start
+                        + 1
+                        + (tag == COMPACT_TAG ? reader.readBoundedInt("repeat count", voters.length - start - 1) : 0);
                 Arrays.fill(voters, start, end, MemberSet.readFrom(reader));
             }
             return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, isFromAcquirer);

@@ -17,7 +17,7 @@ import org.signonce.protocol.crypto.Hash;
  *
  * @param row the lock's row while it is live, otherwise {@link RowIndex#NO_ROW}
  * @param indexInBatch the index of its leaf, or for a certified lock {@link #FIRST_CERTIFIED_INDEX} plus its sequence number
- * @param hasSpendAnnotations whether a spend whose first input is this lock may have a {@link SpendAnnotation}
+ * @param annotationBound a spend whose first input starts at or above this offset of the lock has no {@link SpendAnnotation}
  */
 record LockEntry(
         int row,
@@ -28,7 +28,7 @@ record LockEntry(
         SpentCoins spentCoins,
         SpendHistory.Cursor historyCursor,
         LockStatus.State state,
-        boolean hasSpendAnnotations)
+        long annotationBound)
         implements Encodable {
     static final int FIRST_CERTIFIED_INDEX = 1 << 30;
 
@@ -43,7 +43,7 @@ record LockEntry(
                 SpentCoins.readFrom(reader),
                 SpendHistory.Cursor.readFrom(reader),
                 LockStatus.State.fromId(reader.readByte()),
-                true);
+                Long.MAX_VALUE);
     }
 
     boolean isCertified() {
@@ -69,7 +69,7 @@ record LockEntry(
                 spentCoins,
                 historyCursor,
                 finalState,
-                true);
+                Long.MAX_VALUE);
     }
 
     @Override

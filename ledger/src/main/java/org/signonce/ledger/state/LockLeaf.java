@@ -10,6 +10,8 @@ import org.signonce.protocol.crypto.NetworkId;
 
 /** A leaf of a batch's lock tree. The funding ID is kept beside it on disk, because only queries need it. */
 record LockLeaf(Hash lockId, Hash fundingId) implements Encodable {
+    static final int BYTES = 2 * Hash.BYTES;
+
     static LockLeaf readFrom(ByteReader reader) {
         return new LockLeaf(Hash.readFrom(reader), Hash.readFrom(reader));
     }

@@ -1,5 +1,6 @@
 package org.signonce.ledger.state;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,6 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.PartitionKey;
-import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.codec.ByteReader;
@@ -62,6 +62,12 @@ final class LockTable {
     /** The spent coins of the locks whose {@link #SPENT_PREFIX} is {@link #FRAGMENTED}. */
     private final Int2ObjectOpenHashMap<SpentCoins> fragmentedCoins = new Int2ObjectOpenHashMap<>();
 
+    /**
+     * For a row with {@link #HAS_SPEND_ANNOTATIONS}, an offset that exceeds those of the annotated spends. It is in no snapshot, so it
+     * is absent if the flag was set before this process started. It only saves lookups, and affects no decision.
+     */
+    private final Int2LongOpenHashMap annotationBounds = new Int2LongOpenHashMap();
+
     private int rowCount;
     private int firstFreeRow = RowIndex.NO_ROW;
     private int liveCount;
@@ -108,15 +114,20 @@ final class LockTable {
         onFunded.accept(lock.owner());
     }
 
-    /** Loads the first lock of each spend into the CPU cache. */
-    void prefetchLocks(List<SignedSpend> spends) {
-        long[] keyHashes = new long[spends.size()];
-        Arrays.setAll(
-                keyHashes,
-                index -> spends.get(index).spend().inputs().getFirst().lockId().word0());
+    /** Returns {@link #findRow} of each of {@code inputs}, and loads the rows into the CPU cache with overlapping misses. */
+    int[] findRows(List<Input> inputs) {
+        long[] keyHashes = new long[inputs.size()];
+        Arrays.setAll(keyHashes, index -> inputs.get(index).lockId().word0());
         int[] rows = rowsById.findCandidates(keyHashes);
         definitions.prefetchRows(rows);
         states.prefetchRows(rows);
+        for (int index = 0; index < rows.length; index++) {
+            Hash lockId = inputs.get(index).lockId();
+            if (rows[index] != RowIndex.NO_ROW && !getId(rows[index]).equals(lockId)) {
+                rows[index] = findRow(lockId);
+            }
+        }
+        return rows;
     }
 
     /** Returns the live or closed lock with this ID, or null. */
@@ -192,7 +203,22 @@ final class LockTable {
                 getSpentCoins(row),
                 readCursor(states, row),
                 isReclaimQueued(row) ? LockStatus.State.RECLAIM_QUEUED : LockStatus.State.OPEN,
-                hasFlag(row, HAS_SPEND_ANNOTATIONS));
+                getAnnotationBound(row));
+    }
+
+    /** See {@link LockEntry#annotationBound}. */
+    long getAnnotationBound(int row) {
+        return hasFlag(row, HAS_SPEND_ANNOTATIONS) ? annotationBounds.getOrDefault(row, Long.MAX_VALUE) : 0;
+    }
+
+    /** Returns an offset from which all coins of the live lock at {@code row} are unspent. */
+    long getSpentEnd(int row) {
+        long spentPrefix = states.get(row, SPENT_PREFIX);
+        return spentPrefix == FRAGMENTED ? fragmentedCoins.get(row).ranges().getHighestEnd() : spentPrefix;
+    }
+
+    SpendHistory.Cursor getCursor(int row) {
+        return readCursor(states, row);
     }
 
     static Hash readId(LongTable definitions, int row) {
@@ -243,7 +269,9 @@ final class LockTable {
         queuedReclaimCount++;
     }
 
-    void markSpendAnnotations(int row) {
+    /** Notes that a spend whose first input starts at {@code offset} of the lock at {@code row} has an annotation. */
+    void markSpendAnnotation(int row, long offset) {
+        annotationBounds.put(row, Math.max(getAnnotationBound(row), offset + 1));
         setFlag(row, HAS_SPEND_ANNOTATIONS);
     }
 
@@ -254,6 +282,7 @@ final class LockTable {
         rowsById.remove(definitions.get(row, ID), row);
         unlinkFromOwner(row);
         fragmentedCoins.remove(row);
+        annotationBounds.remove(row);
         queuedReclaimCount -= isReclaimQueued(row) ? 1 : 0;
         for (int column = 0; column < STATE_COLUMNS; column++) {
             states.set(row, column, 0);

@@ -1,7 +1,10 @@
 package org.signonce.ledger.state;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.HistoryIndex;
+import org.signonce.ledger.store.RowIndex;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
@@ -115,7 +119,38 @@ final class Prefetcher {
         return spendIds;
     }
 
-    /** The certificates of one command. */
+    /** The inputs of one command that name one lock. */
+    private final class LockUse {
+        private final int row;
+        private long nextOffset;
+        private int inputCount;
+
+        LockUse(int row) {
+            this.row = row;
+            nextOffset = row == RowIndex.NO_ROW
+                    ? Long.MAX_VALUE
+                    : Math.max(data.locks().getSpentEnd(row), data.locks().getAnnotationBound(row));
+        }
+
+        /** Returns whether {@code input} lies above every spent coin, annotated spend and earlier input of the lock. */
+        boolean addInput(Input input) {
+            boolean isAbove = input.offset() >= nextOffset;
+            nextOffset = Math.max(nextOffset, input.end());
+            inputCount++;
+            return isAbove;
+        }
+
+        void prefetchAppends() {
+            if (row != RowIndex.NO_ROW) {
+                spends.prefetchAppends(row, inputCount);
+            }
+        }
+    }
+
+    /**
+     * The certificates of one command. Nearly all of them only append to their locks, which reads nothing but the tree's right edge
+     * once for each full leaf. Each of the others is examined.
+     */
     private final class Bundle {
         private final Command.SettleCertificates command;
 
@@ -123,6 +158,7 @@ final class Prefetcher {
         private final LongOpenHashSet sharedLocks = new LongOpenHashSet();
 
         private final Map<Hash, List<Arrival>> arrivalsBySharedLock = new HashMap<>();
+        private final BitSet irregularIndexes = new BitSet();
         private @Nullable List<Certificate> certificates;
 
         Bundle(Command.SettleCertificates command) {
@@ -130,27 +166,49 @@ final class Prefetcher {
         }
 
         void prefetchCertificates() {
-            data.locks().prefetchLocks(command.spends());
             List<Arrival> arrivals = new ArrayList<>(command.spends().size());
-            LongOpenHashSet seenLocks = new LongOpenHashSet(command.spends().size());
+            List<Input> inputs = new ArrayList<>(2 * command.spends().size());
             for (int position = 0; position < command.spends().size(); position++) {
                 Arrival arrival = new Arrival(command, 0, position);
                 if (!arrival.getVoters().isEmpty()) {
                     arrivals.add(arrival);
-                    for (Input input : arrival.getSpend().inputs()) {
-                        if (!seenLocks.add(input.lockId().word0())) {
-                            sharedLocks.add(input.lockId().word0());
-                        }
+                    arrival.getSpend().inputs().forEach(inputs::add);
+                }
+            }
+            int[] rows = data.locks().findRows(inputs);
+            Long2ObjectMap<LockUse> usesByLock = new Long2ObjectOpenHashMap<>(rows.length);
+            List<LockUse> uses = new ArrayList<>(rows.length);
+            int inputIndex = 0;
+            for (Arrival arrival : arrivals) {
+                for (int count = arrival.getSpend().inputs().size(); count > 0; count--, inputIndex++) {
+                    Input input = inputs.get(inputIndex);
+                    LockUse use = usesByLock.get(input.lockId().word0());
+                    if (use == null) {
+                        use = new LockUse(rows[inputIndex]);
+                        usesByLock.put(input.lockId().word0(), use);
+                        uses.add(use);
+                    } else {
+                        sharedLocks.add(input.lockId().word0());
+                    }
+                    if (!use.addInput(input)) {
+                        irregularIndexes.set(arrival.index());
                     }
                 }
             }
-            DataNotLoaded.forEach(arrivals, this::prefetchCertificate);
+            List<Runnable> lookups = List.of(
+                    () -> DataNotLoaded.forEach(uses, LockUse::prefetchAppends),
+                    () -> DataNotLoaded.forEach(
+                            irregularIndexes.isEmpty() ? List.of() : arrivals, this::prefetchCertificate));
+            DataNotLoaded.forEach(lookups, Runnable::run);
         }
 
         private void prefetchCertificate(Arrival arrival) {
             Spend spend = arrival.getSpend();
             List<Hash> conflictIds = new ArrayList<>();
             boolean isFirst = sharedLocks.isEmpty() || addToSharedLocks(arrival, conflictIds);
+            if (!irregularIndexes.get(arrival.index())) {
+                return;
+            }
             List<LockEntry> inputLocks = new ArrayList<>(spend.inputs().size());
             if (spends.resolveInputs(spend, inputLocks) != null) {
                 return;

@@ -189,9 +189,10 @@ final class SpendHistory {
         });
     }
 
-    /** Loads what {@link #add} reads for a rightmost range if no other range is added first. */
-    void prefetchAppend(Cursor cursor) {
-        if (cursor.lastLeaf().rangeCount() == LEAF_CAPACITY && cursor.rootPointer() != HistoryFile.NULL_POINTER) {
+    /** Loads what {@link #add} reads for {@code rangeCount} ranges in a row, of which each is rightmost. */
+    void prefetchAppends(Cursor cursor, int rangeCount) {
+        if (cursor.lastLeaf().rangeCount() + rangeCount > LEAF_CAPACITY
+                && cursor.rootPointer() != HistoryFile.NULL_POINTER) {
             history.lookUp(source -> findLeaf(source, cursor.rootPointer(), Long.MAX_VALUE));
         }
     }

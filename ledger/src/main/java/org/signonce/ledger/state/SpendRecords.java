@@ -199,7 +199,8 @@ final class SpendRecords {
     }
 
     SpendAnnotation getAnnotation(Spend spend, LockEntry firstLock) {
-        SpendAnnotation annotation = firstLock.hasSpendAnnotations() ? findAnnotation(spend.id()) : null;
+        SpendAnnotation annotation =
+                spend.inputs().getFirst().offset() < firstLock.annotationBound() ? findAnnotation(spend.id()) : null;
         return annotation == null ? new SpendAnnotation() : annotation;
     }
 
@@ -213,7 +214,7 @@ final class SpendRecords {
         replaceAnnotation(spend.id(), annotation);
         int row = locks.findRow(spend.inputs().getFirst().lockId());
         if (row != RowIndex.NO_ROW) {
-            locks.markSpendAnnotations(row);
+            locks.markSpendAnnotation(row, spend.inputs().getFirst().offset());
         }
     }
 
@@ -240,10 +241,15 @@ final class SpendRecords {
     /** Loads what consuming {@code range} reads. {@code isFirst} if the command consumes no earlier range of {@code lock}. */
     void prefetchConsumption(LockEntry lock, Input range, boolean isFirst) {
         if (isFirst && isRightmost(lock, range)) {
-            spendHistory.prefetchAppend(lock.historyCursor());
+            spendHistory.prefetchAppends(lock.historyCursor(), 1);
         } else {
             spendHistory.prefetchInsertion(lock.historyCursor(), range.offset());
         }
+    }
+
+    /** Loads what consuming {@code rangeCount} ascending ranges, above all spent coins of the live lock at {@code row}, reads. */
+    void prefetchAppends(int row, int rangeCount) {
+        spendHistory.prefetchAppends(locks.getCursor(row), rangeCount);
     }
 
     /** Loads what consuming {@code ranges} in any order reads. */

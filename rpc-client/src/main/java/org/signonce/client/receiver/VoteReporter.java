@@ -48,7 +48,7 @@ final class VoteReporter {
                 votes.size(),
                 () -> new CertificateBundle(votes).encode(/* isCompact= */ true),
                 bundle -> watchtowers.reportVotes(group, bundle)));
-        conflictsByGroup.forEach(
-                (group, votes) -> watchtowers.reportConflicts(group, new CertificateBundle(votes).encode(/* isCompact= */ true)));
+        conflictsByGroup.forEach((group, votes) ->
+                watchtowers.reportConflicts(group, new CertificateBundle(votes).encode(/* isCompact= */ true)));
     }
 }

@@ -1,12 +1,12 @@
 package org.signonce.client.watchtower;
 
-import org.signonce.protocol.api.watchtower.WatchtowerMethods;
-import org.signonce.protocol.api.watchtower.VoteReport;
-import org.signonce.protocol.crypto.NetworkId;
-import org.signonce.protocol.CertificateBundle;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.api.watchtower.VoteReport;
+import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
@@ -66,7 +66,11 @@ final class ReportQueue {
             callsInFlight++;
             environment
                     .getNetwork()
-                    .call(endpoint, adaptRequest(request), WatchtowerClient.CALL_TIMEOUT, result -> handleResult(request, result));
+                    .call(
+                            endpoint,
+                            adaptRequest(request),
+                            WatchtowerClient.CALL_TIMEOUT,
+                            result -> handleResult(request, result));
         }
     }
 
@@ -80,8 +84,9 @@ final class ReportQueue {
             return request;
         }
         pollFeatureLevel();
-        var expanded = new CertificateBundle(
-                CertificateBundle.CODEC.decode(networkId, report.encodedBundle()).certificates());
+        var expanded = new CertificateBundle(CertificateBundle.CODEC
+                .decode(networkId, report.encodedBundle())
+                .certificates());
         return EncodedRequest.of(
                 WatchtowerMethods.REPORT_VOTES, new VoteReport(report.conflictRefused(), expanded.encode()));
     }
@@ -91,11 +96,16 @@ final class ReportQueue {
             nextLevelPollMillis = environment.getMonotonicMillis() + LEVEL_POLL_INTERVAL.toMillis();
             environment
                     .getNetwork()
-                    .call(endpoint, WatchtowerMethods.GET_FEATURE_LEVEL, Empty.INSTANCE, LEVEL_POLL_INTERVAL, result -> {
-                        if (result instanceof CallResult.Success<Long>(Long level)) {
-                            featureLevel = level;
-                        }
-                    });
+                    .call(
+                            endpoint,
+                            WatchtowerMethods.GET_FEATURE_LEVEL,
+                            Empty.INSTANCE,
+                            LEVEL_POLL_INTERVAL,
+                            result -> {
+                                if (result instanceof CallResult.Success<Long>(Long level)) {
+                                    featureLevel = level;
+                                }
+                            });
         }
     }
 

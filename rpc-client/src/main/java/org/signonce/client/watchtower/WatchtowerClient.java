@@ -116,7 +116,10 @@ public final class WatchtowerClient {
             Map<Endpoint, ReportQueue> queueByEndpoint, int groupIndex, EncodedRequest<Empty> request) {
         for (Endpoint member : directory.watchtowerGroups().get(groupIndex).members()) {
             queueByEndpoint
-                    .computeIfAbsent(member, endpoint -> new ReportQueue(environment, directory.parameters().networkId(), endpoint))
+                    .computeIfAbsent(
+                            member,
+                            endpoint -> new ReportQueue(
+                                    environment, directory.parameters().networkId(), endpoint))
                     .add(request);
         }
     }

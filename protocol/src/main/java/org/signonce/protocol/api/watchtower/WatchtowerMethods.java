@@ -1,11 +1,11 @@
 package org.signonce.protocol.api.watchtower;
 
-import org.signonce.protocol.codec.Codec;
-import org.signonce.protocol.codec.ByteWriter;
-import org.signonce.protocol.codec.ByteReader;
 import java.util.List;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Statement;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
