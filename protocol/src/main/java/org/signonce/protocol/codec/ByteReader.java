@@ -116,6 +116,22 @@ public final class ByteReader {
 
     /** Like {@link #readVarint}, for a value of up to 64 bits. */
     public long readUnsignedVarint() {
+        if (limit - position >= Long.BYTES) {
+            // Decodes up to 8 bytes at once, without a branch on the length.
+            long word = Long.reverseBytes((long) LONG.get(buffer, position));
+            int lastByteShift = Long.numberOfTrailingZeros(~word & 0x8080808080808080L) - 7;
+            if (lastByteShift <= 56 && (byte) ((word | 1) >>> lastByteShift) != 0) {
+                position += (lastByteShift >>> 3) + 1;
+                long bits = word & (0x7f7f7f7f7f7f7f7fL >>> (56 - lastByteShift));
+                bits = (bits & 0x007f007f007f007fL) | ((bits & 0x7f007f007f007f00L) >>> 1);
+                bits = (bits & 0x00003fff00003fffL) | ((bits & 0x3fff00003fff0000L) >>> 2);
+                return (bits & 0x000000000fffffffL) | ((bits & 0x0fffffff00000000L) >>> 4);
+            }
+        }
+        return readVarintBytes();
+    }
+
+    private long readVarintBytes() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             int next = readByte();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HexFormat;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -20,6 +21,24 @@ class ByteReaderTest {
             String hex = HexFormat.of()
                     .formatHex(new ByteWriter(0).writeVarint(value).toByteArray());
             assertThat(createReader(hex).readFully(ByteReader::readVarint)).isEqualTo(value);
+        }
+    }
+
+    /** With 8 or more remaining bytes, a varint is decoded from one word. */
+    @Test
+    void readsTheSameVarintWhenMoreBytesFollow() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int count = 0; count < 10_000; count++) {
+            long value = random.nextLong() >>> random.nextInt(Long.SIZE);
+            long nextWord = random.nextLong();
+            byte[] bytes = new ByteWriter().writeUnsignedVarint(value).writeLong(nextWord).toByteArray();
+            ByteReader reader = createReader(HexFormat.of().formatHex(bytes));
+            assertThat(reader.readUnsignedVarint()).isEqualTo(value);
+            assertThat(reader.readLong()).isEqualTo(nextWord);
+        }
+        for (int length = 1; length < 10; length++) {
+            ByteReader reader = createReader("81".repeat(length) + "00" + "01".repeat(8));
+            assertThatThrownBy(reader::readVarint).hasMessage("varint is not minimal");
         }
     }
 
