@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * A buddy allocator for the values of a lock table. The garbage collector sees only a few large arrays, which it neither
+ * A buddy allocator for the slots and values of a lock table. The garbage collector sees only a few large arrays, which it neither
  * copies nor has to reclaim, however the values grow and shrink. Freed memory is reused but not returned.
  *
  * <p>A block of order {@code k} has {@code 2^k} units and is named by its chunk and first unit. Its first byte is 0, or

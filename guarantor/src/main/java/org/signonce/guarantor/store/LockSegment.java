@@ -80,6 +80,11 @@ final class LockSegment {
                         .sum();
     }
 
+    /** Reads what a change of {@code slot} needs outside of {@link #getSlots}. It may be {@link SlotArray#ABSENT}. */
+    int prefetchSchedule(int slot) {
+        return decodedStates.size() + Boolean.hashCode(schedule.containsSlot(Math.max(0, slot)));
+    }
+
     long getMaxSequence() {
         return maxSequence;
     }
@@ -308,7 +313,11 @@ final class LockSegment {
 
     /** Returns whether the lock has no exact record and at most one interval. */
     boolean isInterval(int slot) {
-        return slots.getValueLength(slot) == 0 && !decodedStates.containsKey(slot);
+        return slots.getValueLength(slot) == 0 && !isDecoded(slot);
+    }
+
+    private boolean isDecoded(int slot) {
+        return !decodedStates.isEmpty() && decodedStates.containsKey(slot);
     }
 
     /** Like {@link #loadState}, for a rare access that should leave an encoded lock encoded. */
@@ -330,8 +339,11 @@ final class LockSegment {
     /** Applies {@code change}, which returns whether it changed {@code state}. */
     private void applyChange(int slot, LockState state, Predicate<LockState> change) {
         if (change.test(state)) {
-            if (!decodedStates.containsKey(slot) || state.getRecordCount() <= MAX_ENCODED_RECORDS) {
-                decodedStates.remove(slot);
+            boolean isDecoded = isDecoded(slot);
+            if (!isDecoded || state.getRecordCount() <= MAX_ENCODED_RECORDS) {
+                if (isDecoded) {
+                    decodedStates.remove(slot);
+                }
                 context.writer.reset();
                 if (state.getRecordCount() > 0 || state.getIntervalCount() > 1) {
                     state.write(context.writer);

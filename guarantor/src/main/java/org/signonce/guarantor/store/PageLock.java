@@ -2,6 +2,7 @@ package org.signonce.guarantor.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -12,19 +13,23 @@ record PageLock(
         LockKey key, long fallbackTimeMillis, long nextOffset, long coveredAmount, byte[] array, int offset, int length)
         implements Encodable {
     static List<PageLock> listLocks(NetworkId networkId, LogEntry.Locks page) {
-        ByteReader reader = new ByteReader(networkId, page.content());
         List<PageLock> locks = new ArrayList<>();
-        while (locks.size() < page.lockCount()) {
+        forEachLock(networkId, page, locks::add);
+        return locks;
+    }
+
+    static void forEachLock(NetworkId networkId, LogEntry.Locks page, Consumer<PageLock> consumer) {
+        ByteReader reader = new ByteReader(networkId, page.content());
+        for (int index = 0; index < page.lockCount(); index++) {
             LockKey key = LockKey.readFrom(reader);
             long fallbackTimeMillis = reader.readVarint();
             long nextOffset = reader.readVarint();
             long coveredAmount = reader.readVarint();
             int length = reader.readBoundedInt("lock value length", reader.getRemaining());
-            locks.add(new PageLock(
+            consumer.accept(new PageLock(
                     key, fallbackTimeMillis, nextOffset, coveredAmount, page.content(), reader.getPosition(), length));
             reader.skip(length);
         }
-        return locks;
     }
 
     /** Replaces {@code state} by this lock's, and returns it. */

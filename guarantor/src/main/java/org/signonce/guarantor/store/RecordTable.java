@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
@@ -37,7 +37,7 @@ public final class RecordTable {
     /** In a scan, the chunks of closed locks follow all segments, with this added to their IDs. */
     private static final long FIRST_CHUNK_SEGMENT_ID = PartitionKey.LIMIT >>> SEGMENT_KEY_BITS;
 
-    private static final int MAX_SCANNED_SLOTS_PER_PAGE = 1 << 18;
+    private static final int MAX_SCANNED_SLOTS_PER_PAGE = 1 << 16;
 
     /** How much less a lock takes in a page than in its slot and the index. */
     private static final int PAGE_SAVING_BYTES_PER_LOCK = 40;
@@ -48,10 +48,7 @@ public final class RecordTable {
     private final Long2ObjectOpenHashMap<LockSegment> segmentsById = new Long2ObjectOpenHashMap<>();
     private final ClosedLockSet closedLocks;
     private final ByteWriter pageWriter = new ByteWriter();
-    private final NavigableMap<Long, LockSegment> sortedSegments = new TreeMap<>();
-    /** Keeps the compiler from removing the loads of {@link #prefetchLocks}. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchChecksum;
+    private final NavigableMap<Long, LockSegment> sortedSegments = new TreeMap<>();    private final LockPrefetcher prefetcher = new LockPrefetcher(this::findSegment);
 
     public RecordTable(NetworkId networkId, long hashSeed) {
         context = new LockSegment.Context(networkId, hashSeed);
@@ -74,7 +71,7 @@ public final class RecordTable {
 
     /** Returns null, without decoding the lock, if it has no recorded coin at or above {@code minOffset}. */
     private @Nullable LockState findLock(LockKey key, long minOffset) {
-        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
+        LockSegment segment = findSegment(key);
         if (segment == null) {
             return null;
         }
@@ -132,7 +129,7 @@ public final class RecordTable {
     }
 
     boolean containsSeparateMark(LockKey key) {
-        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
+        LockSegment segment = findSegment(key);
         return segment != null
                 && segment.mayHoldSeparateMarks()
                 && segment.getSlots().findSlot(key) != SlotArray.ABSENT;
@@ -169,30 +166,28 @@ public final class RecordTable {
         closedLocks.removeExpired(floorMillis);
     }
 
-    /**
-     * Loads the first lock of each of {@code spends} into the CPU cache. A lookup is a chain of dependent cache misses;
-     * taking one link at a time for a whole batch lets the misses of different locks overlap.
-     */
+    /** Loads the first lock of each of {@code spends} into the CPU cache. */
     public void prefetchLocks(List<SpendRecord> spends) {
-        prefetchLocks(
-                spends.size(), index -> spends.get(index).ranges().getFirst().lock());
+        prefetcher.prefetchLocks(spends, spend -> spend.ranges().getFirst().lock());
     }
 
-    private void prefetchLocks(int count, IntFunction<LockKey> keys) {
-        SlotArray[] arrays = new SlotArray[count];
-        int[] positions = new int[count];
-        for (int index = 0; index < count; index++) {
-            arrays[index] = getSlots(keys.apply(index));
+    /** Adds the ranges of {@code entry} whose locks {@code isSelected} accepts. */
+    void addSpends(LogEntry.Spends entry, Predicate<LockKey> isSelected) {
+        record SpentRange(SpendRecord spend, SpendRecord.Range range) {}
+        List<SpentRange> selected = new ArrayList<>(entry.spends().size());
+        for (SpendRecord spend : entry.spends()) {
+            for (int index = 0; index < spend.ranges().size(); index++) {
+                SpendRecord.Range range = spend.ranges().get(index);
+                if (isSelected.test(range.lock())) {
+                    selected.add(new SpentRange(spend, range));
+                }
+            }
         }
-        for (int index = 0; index < count; index++) {
-            positions[index] = arrays[index].findFirstCandidate(keys.apply(index));
-        }
-        for (int index = 0; index < count; index++) {
-            positions[index] = arrays[index].prefetchSlot(positions[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            prefetchChecksum += arrays[index].prefetchValue(positions[index]);
-        }
+        prefetcher.forEach(
+                selected,
+                spent -> spent.range().lock(),
+                spent -> getOrCreateSegment(spent.range().lock())
+                        .addRecord(spent.range(), spent.spend().spendId(), spent.spend().isMarked(), entry.timeSeconds()));
     }
 
     public void addSpend(SpendRecord spend, long timeSeconds) {
@@ -216,11 +211,18 @@ public final class RecordTable {
 
     /** Adds a page by union. */
     public void addLocks(LogEntry.Page page) {
+        addLocks(page, _ -> true);
+    }
+
+    void addLocks(LogEntry.Page page, Predicate<LockKey> isSelected) {
         switch (page) {
             case LogEntry.ClosedLocks _ -> closedLocks.addChunks(page.content());
             case LogEntry.Locks locks ->
-                PageLock.listLocks(context.networkId, locks)
-                        .forEach(lock -> getOrCreateSegment(lock.key()).addLock(lock));
+                PageLock.forEachLock(context.networkId, locks, lock -> {
+                    if (isSelected.test(lock.key())) {
+                        getOrCreateSegment(lock.key()).addLock(lock);
+                    }
+                });
         }
     }
 
@@ -230,22 +232,20 @@ public final class RecordTable {
             case LogEntry.ClosedLocks _ -> closedLocks.containsChunks(page.content());
             case LogEntry.Locks locks ->
                 PageLock.listLocks(context.networkId, locks).stream().allMatch(lock -> {
-                    LockSegment segment = segmentsById.get(lock.key().partitionKey() >>> SEGMENT_KEY_BITS);
+                    LockSegment segment = findSegment(lock.key());
                     return segment != null && segment.containsLock(lock);
                 });
         };
     }
 
     public void applySettlements(LogEntry.Settlements settlements) {
-        List<LockSettlement> locks = settlements.locks();
-        prefetchLocks(locks.size(), index -> locks.get(index).lock());
-        for (LockSettlement settlement : locks) {
+        prefetcher.forEach(settlements.locks(), LockSettlement::lock, settlement -> {
             switch (settlement) {
                 case LockSettlement.Spent spent ->
                     coalesceLock(spent.lock(), spent.spentRanges(), settlements.timeSeconds(), LockState.UNLIMITED);
                 case LockSettlement.Closed closed -> closeLock(closed, settlements.timeSeconds());
             }
-        }
+        });
     }
 
     private void closeLock(LockSettlement.Closed closed, long timeSeconds) {
@@ -342,7 +342,7 @@ public final class RecordTable {
         return getLiveBytes() - PAGE_SAVING_BYTES_PER_LOCK * countLocks(KeyRange.ALL);
     }
 
-    /** Returns the bytes that the table has reserved for the values of locks. It keeps them when locks are removed. */
+    /** Returns the bytes that the table has reserved for slots and values. It keeps them when locks are removed. */
     public long getReservedValueBytes() {
         return context.pool.getCapacityBytes();
     }
@@ -391,7 +391,7 @@ public final class RecordTable {
 
     /** Applies {@link LockState#coalesceOldRecords} to a lock, if present. Returns how many old records remain. */
     public int coalesceLock(LockKey key, IntervalSet spentRanges, long nowSeconds, int maxUnsettledCount) {
-        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
+        LockSegment segment = findSegment(key);
         int slot = segment == null ? SlotArray.ABSENT : segment.getSlots().findSlot(key);
         return segment == null || slot == SlotArray.ABSENT || segment.isInterval(slot)
                 ? 0
@@ -418,8 +418,12 @@ public final class RecordTable {
         return slot != SlotArray.ABSENT && !getOrCreateSegment(key).isInterval(slot);
     }
 
+    private @Nullable LockSegment findSegment(LockKey key) {
+        return segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
+    }
+
     private SlotArray getSlots(LockKey key) {
-        LockSegment segment = segmentsById.get(key.partitionKey() >>> SEGMENT_KEY_BITS);
+        LockSegment segment = findSegment(key);
         return segment == null ? EMPTY_SLOTS : segment.getSlots();
     }
 
@@ -431,7 +435,7 @@ public final class RecordTable {
     }
 
     private void removeSegment(LockSegment segment) {
-        segment.getSlots().releaseValues();
+        segment.getSlots().releaseBlocks();
         segmentsById.remove(getSegmentId(segment));
         sortedSegments.remove(getSegmentId(segment));
     }

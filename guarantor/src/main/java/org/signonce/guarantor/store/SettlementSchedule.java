@@ -18,6 +18,10 @@ final class SettlementSchedule {
     private final BitSet scheduledSlots = new BitSet();
     private final LongArrayList entries = new LongArrayList(0);
 
+    boolean containsSlot(int slot) {
+        return scheduledSlots.get(slot);
+    }
+
     /** Has no effect if {@code slot} is already scheduled. */
     void addSlot(int slot, long dueSeconds) {
         if (!scheduledSlots.get(slot)) {

@@ -2,12 +2,15 @@ package org.signonce.guarantor.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.signonce.protocol.KeyRange;
 
 /**
  * Maps lock keys to stable slots, each with a few fields and a byte string: pages of slots, an open-addressing index over
- * them, and blocks of a shared pool. Growth copies only the index, so it leaves little garbage in the old generation.
+ * them, and values. Pages and values are blocks of a shared pool, so the garbage collector copies only the index.
  */
 final class SlotArray {
     static final int ABSENT = -1;
@@ -37,8 +40,15 @@ final class SlotArray {
     /** Stands for every time from the year 2109 on. */
     private static final long MAX_FALLBACK_TIME = (1L << FALLBACK_TIME_BITS) - 1;
 
-    private static final int PAGE_SLOT_BITS = 5;
-    private static final int PAGE_SLOT_MASK = (1 << PAGE_SLOT_BITS) - 1;
+
+    /** A page then fills a block of 4 KiB. */
+    private static final int PAGE_SLOTS = 56;
+
+    /** Aligns the fields of a page, after the header of its block. */
+    private static final int PAGE_PADDING_BYTES = 3;
+
+    private static final int PAGE_BYTES = PAGE_PADDING_BYTES + PAGE_SLOTS * STRIDE * Long.BYTES;
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     /** Keeps an owner who chooses lock IDs from choosing their index positions. */
     private final long hashSeed;
@@ -46,7 +56,7 @@ final class SlotArray {
     private final long firstKey;
     private final BlockPool pool;
     private final IntArrayList freeSlots = new IntArrayList();
-    private long[][] pages = new long[1][];
+    private int[] pageBlocks = new int[1];
     private int slotLimit;
     /**
      * An entry is 0, or a slot plus one in the bits of {@link #getSlotMask} and its hash in the others, so that a probe seldom
@@ -97,9 +107,18 @@ final class SlotArray {
         return getIndexedSlot(findCandidatePosition(hash, getHomePosition(hash)));
     }
 
-    /** Returns {@code slot}. It reads both cache lines that the slot may span. */
-    int prefetchSlot(int slot) {
-        return slot != ABSENT && (getPartitionKey(slot) | get(slot, COVERED_AMOUNT)) >= 0 ? slot : ABSENT;
+    /** Returns the position in the index at which a search for {@code key} starts. */
+    int getHomePosition(LockKey key) {
+        return getHomePosition(hash(key.idHigh(), key.idLow()));
+    }
+
+    int prefetchIndexEntry(int position) {
+        return index[position];
+    }
+
+    /** Reads both cache lines of {@code slot}, which may be {@link #ABSENT}. */
+    long prefetchSlot(int slot) {
+        return slot == ABSENT ? 0 : get(slot, 0) + get(slot, STRIDE - 1);
     }
 
     /** Returns the last byte of the value of {@code slot}, after which a record would be appended, or 0. */
@@ -111,12 +130,12 @@ final class SlotArray {
     /** Adds an absent key with an empty value and returns its slot. */
     int addSlot(LockKey key) {
         int slot = freeSlots.isEmpty() ? slotLimit++ : freeSlots.popInt();
-        int pageIndex = slot >>> PAGE_SLOT_BITS;
-        if (pageIndex == pages.length) {
-            pages = Arrays.copyOf(pages, 2 * pages.length);
+        int pageIndex = slot / PAGE_SLOTS;
+        if (pageIndex == pageBlocks.length) {
+            pageBlocks = Arrays.copyOf(pageBlocks, 2 * pageBlocks.length);
         }
-        if (pages[pageIndex] == null) {
-            pages[pageIndex] = new long[STRIDE << PAGE_SLOT_BITS];
+        if (pageBlocks[pageIndex] == BlockPool.NO_BLOCK) {
+            pageBlocks[pageIndex] = pool.allocateBlock(PAGE_BYTES);
         }
         for (int field = 0; field < STRIDE; field++) {
             set(slot, field, 0);
@@ -139,15 +158,16 @@ final class SlotArray {
         freeSlots.add(slot);
     }
 
-    /** Gives all values back to the pool. The array must not be used afterwards. */
-    void releaseValues() {
-        if (liveBytes > 0) {
-            pool.deferFrees(() -> {
-                for (int slot = 0; slot < slotLimit; slot++) {
-                    pool.freeBlock(getBlock(slot), getValueLength(slot));
-                }
-            });
-        }
+    /** Gives all values and pages back to the pool. The array must not be used afterwards. */
+    void releaseBlocks() {
+        pool.deferFrees(() -> {
+            for (int slot = 0; slot < slotLimit && liveBytes > 0; slot++) {
+                pool.freeBlock(getBlock(slot), getValueLength(slot));
+            }
+            for (int pageIndex = 0; pageIndex < Math.ceilDiv(slotLimit, PAGE_SLOTS); pageIndex++) {
+                pool.freeBlock(pageBlocks[pageIndex], PAGE_BYTES);
+            }
+        });
     }
 
     /** Returns whether {@code slot} is in use and its key is in {@code range}. */
@@ -342,10 +362,16 @@ final class SlotArray {
     }
 
     private long get(int slot, int field) {
-        return pages[slot >>> PAGE_SLOT_BITS][(slot & PAGE_SLOT_MASK) * STRIDE + field];
+        int block = pageBlocks[slot / PAGE_SLOTS];
+        return (long) LONG.get(pool.getChunk(block), getFieldOffset(block, slot, field));
     }
 
     private void set(int slot, int field, long value) {
-        pages[slot >>> PAGE_SLOT_BITS][(slot & PAGE_SLOT_MASK) * STRIDE + field] = value;
+        int block = pageBlocks[slot / PAGE_SLOTS];
+        LONG.set(pool.getChunk(block), getFieldOffset(block, slot, field), value);
+    }
+
+    private static int getFieldOffset(int block, int slot, int field) {
+        return BlockPool.getValueOffset(block) + PAGE_PADDING_BYTES + (slot % PAGE_SLOTS * STRIDE + field) * Long.BYTES;
     }
 }

@@ -4,12 +4,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
 import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.store.Checkpointer;
 import org.signonce.guarantor.store.LockKey;
+import org.signonce.guarantor.store.LockPage;
 import org.signonce.guarantor.store.LockSettlement;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
+import org.signonce.guarantor.store.ScanCursor;
 import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
@@ -29,6 +32,7 @@ public final class CapacityBenchmark implements AutoCloseable {
     private static final NetworkId NETWORK_ID = new NetworkId(Hash.ZERO);
     private static final int FARES_PER_LOCK = 18;
     private static final int ROUND_SECONDS = 30;
+    private static final int LOCKS_PER_SETTLEMENT = 1_024;
 
     private final ProductionEnvironment environment;
     private final LockStore store;
@@ -80,7 +84,16 @@ public final class CapacityBenchmark implements AutoCloseable {
             spendCounts[wallet] = (byte) random.nextInt(1, FARES_PER_LOCK);
         }
         SyntheticRecords.generateSettledPages(
-                NETWORK_ID, spendCounts.length, wallet -> spendCounts[wallet], this::writeEntry);
+                NETWORK_ID, spendCounts.length, wallet -> spendCounts[wallet], page -> store.getTable().addLocks((LogEntry.Page) page));
+        // The log starts like a checkpoint, with the locks in the order of their segments.
+        for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+            LockPage page = store.readPage(KeyRange.ALL, 0, cursor, GuarantorConfig.DEFAULTS.pageBytes());
+            environment.<Boolean>await(callback -> {
+                store.append(page.locks());
+                store.awaitDurable(() -> callback.accept(true));
+            });
+            cursor = page.next();
+        }
         // Virtual time runs about ten times as fast as the checkpoints' clock.
         GuarantorConfig config = Json.applyOverrides(
                 "benchmark",
@@ -108,8 +121,11 @@ public final class CapacityBenchmark implements AutoCloseable {
                 PartitionKey.HASH_COUNT * step / ROUND_SECONDS, PartitionKey.HASH_COUNT * (step + 1) / ROUND_SECONDS);
         List<LockKey> dueLocks = new ArrayList<>();
         environment.runOnLoop(() -> store.getTable().sweep(keys, 0, second, Integer.MAX_VALUE, dueLocks::add));
-        writeEntry(new LogEntry.Settlements(
-                second, dueLocks.stream().map(this::settleLock).toList()));
+        dueLocks.stream()
+                .map(this::settleLock)
+                .gather(Gatherers.windowFixed(LOCKS_PER_SETTLEMENT))
+                .forEach(locks -> environment.execute(() -> store.write(new LogEntry.Settlements(second, locks))));
+        environment.<Boolean>await(callback -> store.awaitDurable(() -> callback.accept(true)));
     }
 
     private LockSettlement settleLock(LockKey lock) {
@@ -119,13 +135,6 @@ public final class CapacityBenchmark implements AutoCloseable {
         return spendCount >= FARES_PER_LOCK
                 ? new LockSettlement.Closed(lock, SyntheticRecords.FALLBACK_TIME_MILLIS, List.of(2 * ++closedCount))
                 : new LockSettlement.Spent(lock, IntervalSet.ofBounds(0, spendCount * SyntheticRecords.AMOUNT));
-    }
-
-    private void writeEntry(LogEntry entry) {
-        environment.<Boolean>await(callback -> {
-            store.write(entry);
-            store.awaitDurable(() -> callback.accept(true));
-        });
     }
 
     private void printSizes(String label) {
