@@ -14,10 +14,12 @@ import org.signonce.guarantor.member.MemberService;
 import org.signonce.guarantor.member.NodeStatus;
 import org.signonce.guarantor.member.Replica;
 import org.signonce.guarantor.member.ReplicaSet;
+import org.signonce.guarantor.member.StandbyService;
 import org.signonce.guarantor.reconfiguration.Reconfigurer;
 import org.signonce.guarantor.store.Checkpointer;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.RecordTable;
+import org.signonce.guarantor.store.StoreLoader;
 import org.signonce.guarantor.vote.RecordService;
 import org.signonce.guarantor.vote.StatementService;
 import org.signonce.guarantor.vote.VoteService;
@@ -43,6 +45,10 @@ public final class GuarantorNode implements Node {
             Checkpointer checkpointer) {}
 
     private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final int REPLAY_STEP_PAGES = 4;
+
+    /** A node whose log is below this for each lock of {@code standby_min_lock_count} replays it before it starts. */
+    private static final long LOG_BYTES_PER_LOCK = 400;
 
     private final Environment environment;
     private final GuarantorConfig config;
@@ -50,6 +56,7 @@ public final class GuarantorNode implements Node {
     private final Member self;
     private final SigningKey operatorKey;
     private final ShardMapStore mapStore;
+    private @Nullable StoreLoader loader;
     private @Nullable Components components;
     private @Nullable StorageScrubber scrubber;
 
@@ -75,7 +82,16 @@ public final class GuarantorNode implements Node {
 
     @Override
     public void start() {
-        LockStore store = LockStore.open(environment, directory.parameters().networkId());
+        loader = new StoreLoader(
+                environment,
+                directory.parameters().networkId(),
+                self.nodeId(),
+                REPLAY_STEP_PAGES * config.pageBytes(),
+                this::startServices);
+        loader.start(mapStore, LOG_BYTES_PER_LOCK * config.standbyMinLockCount());
+    }
+
+    private void startServices(LockStore store) {
         ReplicaSet replicas = new ReplicaSet(environment, config, store, self);
         new MemberService(environment, config, store, replicas).start();
 
@@ -89,6 +105,7 @@ public final class GuarantorNode implements Node {
         new LedgerRelay(environment, directory).registerMethods();
         new RecordService(environment.getNetwork(), store.getTable(), replicas).start();
         new ExpiryService(environment, config, directory, store, replicas).start();
+        new StandbyService(environment, config, store.getTable(), replicas).start();
         Checkpointer checkpointer = new Checkpointer(environment, store, config);
         checkpointer.start();
         scrubber = new StorageScrubber(environment, (_, position) -> checkpointer.repairLog(position));
@@ -101,7 +118,10 @@ public final class GuarantorNode implements Node {
     /** Returns whether every shard has members, and this process serves each shard that names its node. */
     @Override
     public @Nullable String findUnreadyReason() {
-        if (components == null || !components.replicas().isCaughtUp()) {
+        if (components == null) {
+            return "replaying the log";
+        }
+        if (!components.replicas().isCaughtUp()) {
             return "waiting for the shard map's leader to assign or repair this node's shards; see 'signonce shard list'";
         }
         return components.follower().isCatchingUp() ? "reading the spends that the ledger has settled" : null;
@@ -130,6 +150,9 @@ public final class GuarantorNode implements Node {
     /** Refuses new votes and answers those in progress. Every acknowledged record is already durable. */
     @Override
     public void stop(Runnable onStopped) {
+        if (loader != null) {
+            loader.stop();
+        }
         if (components != null) {
             components.checkpointer().stop();
             components.votes().stop();

@@ -14,9 +14,11 @@ import org.signonce.runtime.rpc.Network;
  * @param replicationTimeoutMillis how long a primary waits for a backup
  * @param pageBytes the size of one page of a copy or checkpoint, which bounds the delay that either adds to a vote
  * @param checkpointMinLogBytes the log size below which no checkpoint starts
- * @param checkpointBytesPerSecond the rate at which a checkpoint writes
+ * @param checkpointBytesPerSecond the rate at which a checkpoint or a standby copy writes
  * @param maxUnsettledRecords how many old records of unsettled spends a node keeps before it coalesces by age alone
  * @param maxTableBytes the size of the lock table above which a node keeps only one old unsettled record for each 4 KiB of it
+ * @param standbyMinLockCount the size of a shard from which its spare node keeps a standby copy
+ * @param standbyIntervalMillis the time between two passes of a standby copy
  */
 public record GuarantorConfig(
         int maxQueuedSpends,
@@ -28,7 +30,9 @@ public record GuarantorConfig(
         long checkpointMinLogBytes,
         long checkpointBytesPerSecond,
         long maxUnsettledRecords,
-        long maxTableBytes) {
+        long maxTableBytes,
+        long standbyMinLockCount,
+        int standbyIntervalMillis) {
     /** A shard that no longer signs is copied in pages this much larger, because each round trip prolongs its pause. */
     public static final int SEALED_PAGE_FACTOR = 4;
 
@@ -42,7 +46,9 @@ public record GuarantorConfig(
             256L << 20,
             16L << 20,
             4_000_000,
-            Runtime.getRuntime().maxMemory() / 4 * 3);
+            Runtime.getRuntime().maxMemory() / 4 * 3,
+            1_000_000,
+            10_000);
 
     public GuarantorConfig {
         Arguments.requireInRange("max_queued_spends", maxQueuedSpends, 2L * VoteRequest.MAX_PAYMENTS, 1 << 20);
@@ -55,5 +61,7 @@ public record GuarantorConfig(
         Arguments.requirePositive("checkpoint_bytes_per_second", checkpointBytesPerSecond);
         Arguments.requireNonNegative("max_unsettled_records", maxUnsettledRecords);
         Arguments.requirePositive("max_table_bytes", maxTableBytes);
+        Arguments.requireInRange("standby_min_lock_count", standbyMinLockCount, 1, 1L << 40);
+        Arguments.requirePositive("standby_interval_millis", standbyIntervalMillis);
     }
 }

@@ -151,6 +151,12 @@ final class NodeMonitor {
         return environment.getMonotonicMillis() - lastChangeMillis;
     }
 
+    /** Returns whether the node has reported the records of {@code shard}, as a member or in a standby copy. */
+    boolean hasCopy(String nodeId, ShardConfiguration shard) {
+        NodeStatus status = getState(nodeId).status;
+        return status != null && status.findReplica(shard.getId()).isPresent();
+    }
+
     long getVotesPerSecond(ShardConfiguration shard) {
         ShardLoad load = loads.get(shard.getId());
         return load == null ? 0 : load.votesPerSecond;

@@ -31,8 +31,14 @@ record Placement(List<Shard> shards, List<String> preferredNodeIds, List<String>
 
     /** Returns a full member list, the primary first, that keeps as many of {@code currentNodeIds} as possible. */
     Optional<List<String>> chooseMembers(List<String> currentNodeIds) {
+        return chooseMembers(currentNodeIds, _ -> false);
+    }
+
+    /** Among the other nodes, prefers those that {@code hasCopy} accepts. */
+    Optional<List<String>> chooseMembers(List<String> currentNodeIds, Predicate<String> hasCopy) {
         Comparator<String> order = Comparator.<String, Boolean>comparing(reserveNodeIds::contains)
                 .thenComparing(nodeId -> !currentNodeIds.contains(nodeId))
+                .thenComparing(hasCopy.negate()::test)
                 .thenComparingLong(this::countReplicas)
                 .thenComparingLong(this::countPrimaries);
         List<String> candidates = new ArrayList<>(preferredNodeIds);

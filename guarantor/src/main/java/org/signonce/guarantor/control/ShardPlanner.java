@@ -14,6 +14,7 @@ import org.signonce.protocol.PartitionKey;
 /** Turns the state of an operator at one instant into reconfiguration plans. Invalid requests throw. */
 final class ShardPlanner {
     private final ShardMap map;
+    private final NodeMonitor monitor;
     private final ControllerConfig config;
     private final List<Integer> committeeIds;
     private final List<Long> laneBoundaries;
@@ -28,6 +29,7 @@ final class ShardPlanner {
             List<Long> laneBoundaries) {
         this.laneBoundaries = laneBoundaries;
         this.map = map;
+        this.monitor = monitor;
         this.config = config;
         this.committeeIds = committeeIds;
         List<Placement.Shard> shards = new ArrayList<>();
@@ -77,7 +79,7 @@ final class ShardPlanner {
             return Optional.of(ReconfigurationPlan.createFailover(shard, survivors));
         }
         return placement
-                .chooseMembers(shard.getNodeIds())
+                .chooseMembers(shard.getNodeIds(), nodeId -> monitor.hasCopy(nodeId, shard))
                 .map(members -> ReconfigurationPlan.createFailover(shard, members));
     }
 

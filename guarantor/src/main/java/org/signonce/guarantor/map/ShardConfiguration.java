@@ -53,6 +53,11 @@ public record ShardConfiguration(KeyRange range, long epoch, List<Member> member
         return members.stream().map(Member::nodeId).toList();
     }
 
+    /** Returns whether the records are on other nodes only. */
+    public boolean excludesNode(String nodeId) {
+        return !members.isEmpty() && findMember(nodeId).isEmpty();
+    }
+
     public Optional<Member> findMember(String nodeId) {
         return members.stream().filter(member -> member.nodeId().equals(nodeId)).findFirst();
     }

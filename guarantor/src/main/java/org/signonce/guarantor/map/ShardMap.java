@@ -1,5 +1,6 @@
 package org.signonce.guarantor.map;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -127,6 +128,16 @@ public record ShardMap(long version, List<NodeEntry> nodes, List<ShardConfigurat
 
     public Optional<NodeEntry> findNode(String nodeId) {
         return nodes.stream().filter(node -> node.nodeId().equals(nodeId)).findFirst();
+    }
+
+    /** Returns the node that keeps a standby copy of {@code shard}. A change of other nodes or shards does not affect it. */
+    public Optional<NodeEntry> findSpareNode(ShardConfiguration shard) {
+        long rangeHash = HashCommon.murmurHash3(shard.range().start());
+        return nodes.stream()
+                .filter(node ->
+                        !node.draining() && shard.findMember(node.nodeId()).isEmpty())
+                .max(Comparator.comparingLong(
+                        node -> HashCommon.murmurHash3(rangeHash + node.nodeId().hashCode())));
     }
 
     /** Returns a node that must be in this map. */

@@ -1,6 +1,7 @@
 package org.signonce.guarantor.member;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.store.LockStore;
@@ -11,7 +12,6 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.CallResult;
-import org.signonce.runtime.rpc.Responder;
 
 /**
  * Copies one key range from one member of a parent configuration, in passes: the first reads every lock, and each later
@@ -27,7 +27,7 @@ final class CopySession {
     private final LockStore store;
     private final Counter copiedBytesCounter;
     private CopyRequest request;
-    private @Nullable Responder<CopyResponse> responder;
+    private @Nullable Consumer<CallResult<CopyResponse>> callback;
     private long stepStartMillis;
     private long stepLockCount;
     private boolean reading;
@@ -59,6 +59,11 @@ final class CopySession {
         return stepStartMillis;
     }
 
+    /** Returns whether the next pass reads only changes. */
+    boolean hasFinishedPass() {
+        return afterSequence > 0;
+    }
+
     /** Returns the source's state during a complete, verified read, or null if there has been none. */
     @Nullable
     MemberState getCompleteState() {
@@ -66,10 +71,10 @@ final class CopySession {
     }
 
     /** Copies until the current pass ends or the step's time is up. Takes over from an unanswered earlier request. */
-    void runStep(CopyRequest newRequest, Responder<CopyResponse> newResponder) {
+    void runStep(CopyRequest newRequest, Consumer<CallResult<CopyResponse>> newCallback) {
         failStep(ErrorCode.UNAVAILABLE, "a later request took over the copy");
         request = newRequest;
-        responder = newResponder;
+        callback = newCallback;
         stepStartMillis = environment.getMonotonicMillis();
         stepLockCount = 0;
         if (!reading) {
@@ -88,8 +93,10 @@ final class CopySession {
             return;
         }
         long startNanos = environment.getMonotonicNanos();
+        // This node expires no lock of a range that it does not serve. Totals above a floor would need a scan of every
+        // slot.
         LockPageRequest pageRequest =
-                new LockPageRequest(request.parent(), request.range(), afterSequence, cursor, store.getFloorMillis());
+                new LockPageRequest(request.parent(), request.range(), afterSequence, cursor, /* floorMillis= */ 0);
         environment
                 .getNetwork()
                 .call(request.source().endpoint(), MemberMethods.READ_PAGE, pageRequest, PAGE_TIMEOUT, result -> {
@@ -207,16 +214,17 @@ final class CopySession {
     }
 
     private void finishStep(long finishedPassBytes, boolean complete) {
-        if (responder != null) {
-            responder.respond(new CopyResponse(stepLockCount, finishedPassBytes, complete));
-            responder = null;
-        }
+        reportStep(new CallResult.Success<>(new CopyResponse(stepLockCount, finishedPassBytes, complete)));
     }
 
     private void failStep(ErrorCode code, String message) {
-        if (responder != null) {
-            responder.fail(code, message);
-            responder = null;
+        reportStep(new CallResult.Failure<>(code, message));
+    }
+
+    private void reportStep(CallResult<CopyResponse> result) {
+        if (callback != null) {
+            callback.accept(result);
+            callback = null;
         }
     }
 }

@@ -10,7 +10,7 @@ import org.signonce.protocol.codec.Encodable;
 /**
  * Asks for the next page of the locks in {@code range} that changed after {@code afterSequence}.
  *
- * @param floorMillis the reader's floor, below which the summary counts no locks
+ * @param floorMillis the summary counts no locks with an earlier fallback time
  */
 public record LockPageRequest(
         ShardConfiguration parent, KeyRange range, long afterSequence, ScanCursor cursor, long floorMillis)

@@ -95,7 +95,7 @@ public final class MemberService {
         int pageBytes = config.pageBytes() * (state == MemberState.SERVING ? 1 : GuarantorConfig.SEALED_PAGE_FACTOR);
         LockPage page = store.readPage(request.range(), request.afterSequence(), request.cursor(), pageBytes);
         RangeSummary summary = page.next() == null && state != MemberState.SERVING
-                ? table.summarize(request.range(), Math.max(request.floorMillis(), store.getFloorMillis()))
+                ? table.summarize(request.range(), request.floorMillis())
                 : null;
         return new LockPageResponse(replicas.getSelf(), state, table.getSequence(), page, summary);
     }

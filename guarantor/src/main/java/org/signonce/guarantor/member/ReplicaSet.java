@@ -186,8 +186,8 @@ public final class ReplicaSet {
         }
         for (ShardConfiguration shard : map.shards()) {
             KeyRange range = shard.range();
-            if (shard.members().isEmpty()
-                    || shard.findMember(self.nodeId()).isPresent()
+            if (!shard.excludesNode(self.nodeId())
+                    || store.hasLaterInstallRecord(shard)
                     || copySessions.isActive(range)) {
                 continue;
             }
@@ -195,8 +195,7 @@ public final class ReplicaSet {
                     .map(InstallRecord::shardId)
                     .filter(shardId -> shardId.range().overlaps(range))
                     .toList();
-            if (installedIds.stream().allMatch(shardId -> shardId.epoch() <= shard.epoch())
-                    && (!installedIds.isEmpty() || store.getTable().countLocks(range) > 0)) {
+            if (!installedIds.isEmpty() || store.getTable().countLocks(range) > 0) {
                 installedIds.forEach(this::removeReplica);
                 copySessions.removeOverlapping(range);
                 store.write(new LogEntry.Deletion(range));
@@ -223,6 +222,12 @@ public final class ReplicaSet {
                     store.getTable().countLocks(replica.getShardId().range()),
                     primary == null ? 0 : primary.getVoteCount(),
                     primary == null ? List.of() : primary.getStalledNodeIds()));
+        }
+        for (ShardId shardId : copySessions.listCopiedShardIds()) {
+            if (!replicas.containsKey(shardId)) {
+                statuses.add(
+                        new ReplicaStatus(shardId, true, store.getTable().countLocks(shardId.range()), 0, List.of()));
+            }
         }
         return new NodeStatus(self, map == null ? 0 : map.version(), statuses);
     }

@@ -9,8 +9,9 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 
 /**
- * One configuration that the reporting process has installed.
+ * One configuration that the reporting process has installed, or of which it has a standby copy.
  *
+ * @param sealed whether the process acknowledges no write for it, as is true of a standby copy
  * @param voteCount the votes cast in this configuration; 0 except on the primary
  * @param stalledNodeIds on the primary, the members (itself included) whose writes have failed or stalled for a second
  */

@@ -3,6 +3,8 @@ package org.signonce.guarantor.store;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
+import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardId;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.codec.ByteReader;
@@ -28,9 +30,10 @@ public final class LockStore {
     private long floorMillis;
     private long checkpointStartPosition;
 
-    private LockStore(RecordLog log, RecordTable table) {
+    /** Creates a store that has not replayed {@code log} yet. */
+    LockStore(Environment environment, NetworkId networkId, RecordLog log) {
         this.log = log;
-        this.table = table;
+        this.table = new RecordTable(networkId, environment.getRandom().nextLong());
     }
 
     /** Creates an empty store. It holds no install record, so no configuration relies on it. */
@@ -45,17 +48,31 @@ public final class LockStore {
      * @throws CorruptDataException if any part of the log is damaged or missing
      */
     public static LockStore open(Environment environment, NetworkId networkId) {
-        RecordLog log = environment.getStorage().openLog(LOG_NAME);
-        LockStore store = new LockStore(
-                log, new RecordTable(networkId, environment.getRandom().nextLong()));
-        log.replay(
-                log.getStartPosition(),
-                entry -> store.apply(new ByteReader(networkId, entry.payload()).readFully(LogEntry::readTagged)));
-        if (log.getStartPosition() > store.checkpointStartPosition) {
-            throw new CorruptDataException("log %s starts at position %d, but its last checkpoint needs position %d"
-                    .formatted(LOG_NAME, log.getStartPosition(), store.checkpointStartPosition));
-        }
+        LockStore store = new LockStore(environment, networkId, openLog(environment));
+        store.replayLog();
         return store;
+    }
+
+    static RecordLog openLog(Environment environment) {
+        return environment.getStorage().openLog(LOG_NAME);
+    }
+
+    void replayLog() {
+        log.replay(log.getStartPosition(), entry -> replayEntry(entry, _ -> true));
+        requireCheckpointedLog();
+    }
+
+    /** Applies {@code entry}, but adds no record to a lock that {@code isSelected} rejects. */
+    void replayEntry(RecordLog.Entry entry, Predicate<LockKey> isSelected) {
+        apply(new ByteReader(table.getNetworkId(), entry.payload()).readFully(LogEntry::readTagged), isSelected);
+    }
+
+    /** Checks after a replay that no needed start of the log is missing. */
+    void requireCheckpointedLog() {
+        if (log.getStartPosition() > checkpointStartPosition) {
+            throw new CorruptDataException("log %s starts at position %d, but its last checkpoint needs position %d"
+                    .formatted(LOG_NAME, log.getStartPosition(), checkpointStartPosition));
+        }
     }
 
     /** Returns the wall time with which records are stamped. It affects only which spend IDs are forgotten. */
@@ -82,6 +99,13 @@ public final class LockStore {
         return Collections.unmodifiableList(installRecords);
     }
 
+    /** Returns whether a successor of {@code shard} may need this node's records, so that they must not be deleted. */
+    public boolean hasLaterInstallRecord(ShardConfiguration shard) {
+        return installRecords.stream()
+                .map(InstallRecord::shardId)
+                .anyMatch(shardId -> shardId.range().overlaps(shard.range()) && shardId.epoch() > shard.epoch());
+    }
+
     /** Forgets the install records that {@code activatedId} supersedes. They may reappear after a restart. */
     public void removeSupersededInstallRecords(ShardId activatedId) {
         installRecords.removeIf(installRecord -> installRecord.isSupersededBy(activatedId));
@@ -89,7 +113,7 @@ public final class LockStore {
 
     /** Applies {@code entry} and appends it to the log. */
     public void write(LogEntry entry) {
-        apply(entry);
+        apply(entry, _ -> true);
         append(entry);
     }
 
@@ -123,16 +147,15 @@ public final class LockStore {
         return log;
     }
 
-    private void apply(LogEntry entry) {
+    private void apply(LogEntry entry, Predicate<LockKey> isSelected) {
         switch (entry) {
             case LogEntry.Spends spends -> {
                 raiseFloor(spends.floorMillis());
-                table.prefetchLocks(spends.spends());
-                spends.spends().forEach(spend -> table.addSpend(spend, spends.timeSeconds()));
+                table.addSpends(spends, isSelected);
             }
             case LogEntry.Page page -> {
                 raiseFloor(page.floorMillis());
-                table.addLocks(page);
+                table.addLocks(page, isSelected);
             }
             case LogEntry.Settlements settlements -> table.applySettlements(settlements);
             case LogEntry.Install install -> installRecords.add(install.installRecord());

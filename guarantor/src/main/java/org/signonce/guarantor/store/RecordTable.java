@@ -48,7 +48,8 @@ public final class RecordTable {
     private final Long2ObjectOpenHashMap<LockSegment> segmentsById = new Long2ObjectOpenHashMap<>();
     private final ClosedLockSet closedLocks;
     private final ByteWriter pageWriter = new ByteWriter();
-    private final NavigableMap<Long, LockSegment> sortedSegments = new TreeMap<>();    private final LockPrefetcher prefetcher = new LockPrefetcher(this::findSegment);
+    private final NavigableMap<Long, LockSegment> sortedSegments = new TreeMap<>();
+    private final LockPrefetcher prefetcher = new LockPrefetcher(this::findSegment);
 
     public RecordTable(NetworkId networkId, long hashSeed) {
         context = new LockSegment.Context(networkId, hashSeed);
@@ -187,7 +188,11 @@ public final class RecordTable {
                 selected,
                 spent -> spent.range().lock(),
                 spent -> getOrCreateSegment(spent.range().lock())
-                        .addRecord(spent.range(), spent.spend().spendId(), spent.spend().isMarked(), entry.timeSeconds()));
+                        .addRecord(
+                                spent.range(),
+                                spent.spend().spendId(),
+                                spent.spend().isMarked(),
+                                entry.timeSeconds()));
     }
 
     public void addSpend(SpendRecord spend, long timeSeconds) {

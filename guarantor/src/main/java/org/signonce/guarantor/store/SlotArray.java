@@ -40,7 +40,6 @@ final class SlotArray {
     /** Stands for every time from the year 2109 on. */
     private static final long MAX_FALLBACK_TIME = (1L << FALLBACK_TIME_BITS) - 1;
 
-
     /** A page then fills a block of 4 KiB. */
     private static final int PAGE_SLOTS = 56;
 

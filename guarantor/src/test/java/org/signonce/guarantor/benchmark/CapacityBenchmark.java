@@ -84,7 +84,10 @@ public final class CapacityBenchmark implements AutoCloseable {
             spendCounts[wallet] = (byte) random.nextInt(1, FARES_PER_LOCK);
         }
         SyntheticRecords.generateSettledPages(
-                NETWORK_ID, spendCounts.length, wallet -> spendCounts[wallet], page -> store.getTable().addLocks((LogEntry.Page) page));
+                NETWORK_ID,
+                spendCounts.length,
+                wallet -> spendCounts[wallet],
+                page -> store.getTable().addLocks((LogEntry.Page) page));
         // The log starts like a checkpoint, with the locks in the order of their segments.
         for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
             LockPage page = store.readPage(KeyRange.ALL, 0, cursor, GuarantorConfig.DEFAULTS.pageBytes());

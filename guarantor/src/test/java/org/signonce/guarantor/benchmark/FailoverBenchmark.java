@@ -13,18 +13,21 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.production.ProductionEnvironment;
 
 /**
- * Times the failover of one of four nodes that hold four shards of settled locks, that node's restart, and the move of a
+ * Times the failover of one of four nodes that hold six shards of settled locks under a load of writes, that node's restart, and the move of a
  * shard back to it.
  *
- * <p>Arguments: {@code DATA_DIRECTORY LOCK_COUNT}. The directory must not exist.
+ * <p>Arguments: {@code DATA_DIRECTORY LOCK_COUNT RECORDS_PER_SECOND SECONDS}. The directory must not exist. The node fails
+ * after {@code SECONDS}, in which the spares make their standby copies.
  */
 public final class FailoverBenchmark {
-    private static final int SHARD_COUNT = 4;
+    private static final int SHARD_COUNT = 6;
+    private static final int NODE_COUNT = 4;
+    private static final int SETTLED_SPEND_COUNT = 9;
     private static final List<String> SURVIVORS = List.of("n1", "n2", "n3");
 
     private FailoverBenchmark() {}
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws InterruptedException {
         TestNetwork network = new TestNetwork(1);
         try (var operator = new LoopbackOperator(
                 network,
@@ -38,6 +41,18 @@ public final class FailoverBenchmark {
                             .mapToObj(FailoverBenchmark::createChild)
                             .toList(),
                     0));
+            RecordLoad load = operator.startRecordLoad(
+                    Integer.parseInt(arguments[1]), SETTLED_SPEND_COUNT, Integer.parseInt(arguments[2]));
+            for (int second = 10; second <= Integer.parseInt(arguments[3]); second += 10) {
+                Thread.sleep(10_000);
+                System.out.printf(
+                        "second %d: %.0f locks, %.0f MiB copied, %d s of CPU; %s%n",
+                        second,
+                        operator.sumMetric("signonce_guarantor_locks"),
+                        operator.sumMetric("signonce_guarantor_copied_bytes_total") / (1 << 20),
+                        ShardBenchmark.getProcessCpuTime().toSeconds(),
+                        load.describeLatencies());
+            }
             operator.stopNode("n0");
             operator.getShards().parallelStream()
                     .filter(shard -> shard.getNodeIds().contains("n0"))
@@ -65,7 +80,7 @@ public final class FailoverBenchmark {
         return new ReconfigurationPlan.Child(
                 new KeyRange(index * width, index == SHARD_COUNT - 1 ? PartitionKey.LIMIT : (index + 1) * width),
                 IntStream.range(index, index + 3)
-                        .mapToObj(node -> "n" + node % SHARD_COUNT)
+                        .mapToObj(node -> "n" + node % NODE_COUNT)
                         .toList());
     }
 
@@ -74,7 +89,7 @@ public final class FailoverBenchmark {
         SyntheticRecords.generateSettledPages(
                 networkId,
                 lockCount,
-                _ -> 9,
+                _ -> SETTLED_SPEND_COUNT,
                 page -> environment.<Boolean>await(callback -> {
                     store.append(page);
                     store.awaitDurable(() -> callback.accept(true));

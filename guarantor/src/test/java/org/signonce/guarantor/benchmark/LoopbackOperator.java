@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.signonce.guarantor.GuarantorNode;
 import org.signonce.guarantor.config.GuarantorConfig;
@@ -82,18 +83,25 @@ final class LoopbackOperator implements AutoCloseable {
         return map.get().shards();
     }
 
+    RecordLoad startRecordLoad(int lockCount, int firstSpendIndex, int recordsPerSecond) {
+        return new RecordLoad(driver, map::get, lockCount, firstSpendIndex, recordsPerSecond);
+    }
+
     void startNode(String nodeId) {
         ProductionEnvironment environment = createBuilder(nodeId)
                 .openDataDirectory(dataDirectory.resolve(nodeId))
                 .build();
-        environment.runOnLoop(() -> new GuarantorNode(
-                        environment,
-                        GuarantorConfig.DEFAULTS,
-                        directory,
-                        nodeId,
-                        network.operatorKeys.getFirst(),
-                        createStore(environment))
-                .start());
+        var node = new GuarantorNode(
+                environment,
+                GuarantorConfig.DEFAULTS,
+                directory,
+                nodeId,
+                network.operatorKeys.getFirst(),
+                createStore(environment));
+        environment.runOnLoop(node::start);
+        while (!environment.callOnLoop(() -> node.getStatus().containsKey("lock_count"))) {
+            LockSupport.parkNanos(100_000_000);
+        }
         environment.listen(HOST, map.get().getEndpoint(nodeId).port());
         environments.put(nodeId, environment);
     }

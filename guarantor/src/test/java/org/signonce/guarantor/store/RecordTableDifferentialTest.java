@@ -22,7 +22,7 @@ import org.signonce.protocol.crypto.Hash;
 
 /**
  * Compares the tables of three nodes with a map from each signed coin to its spend, through random votes, marks,
- * statements, settlements, closures, checkpoints, restarts, splits, merges and moves. A second test adds records that nobody
+ * statements, settlements, closures, checkpoints, restarts, standby copies, splits, merges and moves. A second test adds records that nobody
  * has signed, as interrupted writes and the spend feed do.
  */
 class RecordTableDifferentialTest {
@@ -44,6 +44,10 @@ class RecordTableDifferentialTest {
         long nextOffset;
     }
 
+    /** A copy that a restart of either node, or a move of the shard, voids. */
+    private record StandbyCopy(int shard, LoggedTable source, LoggedTable target) {}
+
+    private final Map<StandbyCopy, Long> copiedSequences = new HashMap<>();
     private final List<ExpectedLock> locks = new ArrayList<>();
     private final Set<Hash> markedSpendIds = new HashSet<>();
     private final LoggedTable[] primariesByShard = new LoggedTable[SHARD_BOUNDS.length - 1];
@@ -70,13 +74,19 @@ class RecordTableDifferentialTest {
             addLock();
         }
         for (int step = 0; step < STEP_COUNT; step++) {
-            switch (random.nextInt(12)) {
+            switch (random.nextInt(14)) {
                 case 0 -> moveShards();
                 case 1 -> {
-                    chooseElement(nodes).restart();
+                    LoggedTable node = chooseElement(nodes);
+                    node.restart();
+                    copiedSequences
+                            .keySet()
+                            .removeIf(copy ->
+                                    copy.source().equals(node) || copy.target().equals(node));
                     checkPrimaries();
                 }
                 case 2, 3, 4 -> nodes.forEach(node -> node.writeCheckpointPage(pageBytes));
+                case 5, 6 -> refreshStandbyCopy();
                 default -> changeLock();
             }
         }
@@ -224,9 +234,12 @@ class RecordTableDifferentialTest {
             LoggedTable source = primariesByShard[shard];
             if (!source.equals(target)) {
                 var range = new KeyRange(SHARD_BOUNDS[shard], SHARD_BOUNDS[shard + 1]);
-                long sequence = source.getTable().getSequence();
-                copyPass(source, target, range, 0, this::changeLock);
-                copyPass(source, target, range, sequence, () -> {});
+                var copy = new StandbyCopy(shard, source, target);
+                if (!copiedSequences.containsKey(copy)) {
+                    copyChanges(copy, this::changeLock);
+                }
+                copyChanges(copy, () -> {});
+                copiedSequences.keySet().removeIf(other -> other.shard() == copy.shard());
                 primariesByShard[shard] = target;
                 if (random.nextBoolean()) {
                     source.write(new LogEntry.Deletion(range));
@@ -234,6 +247,21 @@ class RecordTableDifferentialTest {
             }
         }
         checkPrimaries();
+    }
+
+    private void refreshStandbyCopy() {
+        int shard = random.nextInt(primariesByShard.length);
+        LoggedTable target = chooseElement(nodes);
+        if (!target.equals(primariesByShard[shard])) {
+            copyChanges(new StandbyCopy(shard, primariesByShard[shard], target), this::changeLock);
+        }
+    }
+
+    private void copyChanges(StandbyCopy copy, Runnable onPage) {
+        var range = new KeyRange(SHARD_BOUNDS[copy.shard()], SHARD_BOUNDS[copy.shard() + 1]);
+        long sequence = copy.source().getTable().getSequence();
+        copyPass(copy.source(), copy.target(), range, copiedSequences.getOrDefault(copy, 0L), onPage);
+        copiedSequences.put(copy, sequence);
     }
 
     private void copyPass(LoggedTable source, LoggedTable target, KeyRange range, long afterSequence, Runnable onPage) {

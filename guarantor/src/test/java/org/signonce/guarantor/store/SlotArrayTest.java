@@ -32,7 +32,8 @@ class SlotArrayTest {
         List<ModeledArray> arrays = new ArrayList<>(List.of(createArray(), createArray(), createArray()));
         for (int round = 0; round < 12; round++) {
             for (int step = 0; step < 100 + keyCount; step++) {
-                changeSlot(arrays.get(random.nextInt(arrays.size())), new LockKey(7, 1, random.nextInt(keyCount)), random);
+                changeSlot(
+                        arrays.get(random.nextInt(arrays.size())), new LockKey(7, 1, random.nextInt(keyCount)), random);
             }
             arrays.forEach(SlotArrayTest::assertMatchesModel);
             arrays.set(random.nextInt(arrays.size()), createArray()).slots().releaseBlocks();
@@ -49,7 +50,8 @@ class SlotArrayTest {
         assertThat(slot != SlotArray.ABSENT).isEqualTo(array.expectedSlots().containsKey(key));
         if (slot == SlotArray.ABSENT) {
             slot = slots.addSlot(key);
-            assertThat(slots.getValueLength(slot) | slots.getNextOffset(slot) | slots.getLockNumber(slot)).isZero();
+            assertThat(slots.getValueLength(slot) | slots.getNextOffset(slot) | slots.getLockNumber(slot))
+                    .isZero();
         } else if (random.nextInt(3) == 0) {
             slots.removeSlot(slot);
             array.expectedSlots().remove(key);
@@ -71,7 +73,12 @@ class SlotArrayTest {
         array.expectedSlots().forEach((key, expected) -> {
             int slot = slots.findSlot(key);
             long word = expected.word();
-            long[] fields = {slots.getNextOffset(slot), slots.getCoveredAmount(slot), slots.getSequence(slot), slots.getProvenIdWord(slot)};
+            long[] fields = {
+                slots.getNextOffset(slot),
+                slots.getCoveredAmount(slot),
+                slots.getSequence(slot),
+                slots.getProvenIdWord(slot)
+            };
             assertThat(slots.getKey(slot).equals(key)
                             && Arrays.equals(fields, new long[] {word, ~word, word, -word})
                             && slots.hasValue(slot, expected.value(), 0, expected.value().length))

@@ -31,7 +31,10 @@ class ByteReaderTest {
         for (int count = 0; count < 10_000; count++) {
             long value = random.nextLong() >>> random.nextInt(Long.SIZE);
             long nextWord = random.nextLong();
-            byte[] bytes = new ByteWriter().writeUnsignedVarint(value).writeLong(nextWord).toByteArray();
+            byte[] bytes = new ByteWriter()
+                    .writeUnsignedVarint(value)
+                    .writeLong(nextWord)
+                    .toByteArray();
             ByteReader reader = createReader(HexFormat.of().formatHex(bytes));
             assertThat(reader.readUnsignedVarint()).isEqualTo(value);
             assertThat(reader.readLong()).isEqualTo(nextWord);

@@ -118,6 +118,7 @@ public final class SimulatedShardMap {
         private final Environment environment;
         private final String nodeId;
         private final List<Consumer<ShardMap>> listeners = new ArrayList<>();
+        private @Nullable ShardMap knownMap;
         private long knownVersion;
         private boolean isLeader;
         private @Nullable String knownLeaderNodeId;
@@ -150,6 +151,10 @@ public final class SimulatedShardMap {
         @Override
         public void subscribe(Consumer<ShardMap> listener) {
             listeners.add(listener);
+            ShardMap known = knownMap;
+            if (known != null) {
+                environment.execute(() -> listener.accept(known));
+            }
         }
 
         private void pollMap() {
@@ -159,6 +164,7 @@ public final class SimulatedShardMap {
                     knownLeaderNodeId = update.leaderNodeId();
                     if (update.map().version() > knownVersion) {
                         knownVersion = update.map().version();
+                        knownMap = update.map();
                         listeners.forEach(listener -> listener.accept(update.map()));
                     }
                 }

@@ -18,7 +18,7 @@ import org.signonce.simulator.common.Counters;
  * One seeded run of one operator with its production controller, under faults, competing drivers and a cheating sender.
  * Safety is checked at every vote and statement. When the faults stop, every shard must sign again and refuse a conflicting spend for
  * each vote and each settled spend of the run, and every spend that it has marked as reversed. In a third of the
- * seeds, locks close and the wall clocks run fast enough for the nodes to delete them.
+ * seeds, locks close and the wall clocks run fast enough for the nodes to delete them. In half of them, spare nodes keep standby copies.
  */
 public final class GuarantorScenario {
     static final String FORBIDDEN_VOTE = "vote for a reversed spend or for settled coins";
@@ -42,7 +42,12 @@ public final class GuarantorScenario {
     /** Prepares a run whose node processes get their environments through {@code nodeDecorator}. */
     public GuarantorScenario(long seed, UnaryOperator<Environment> nodeDecorator) {
         operator = new SimulatedOperator(
-                seed, 4 + Math.floorMod(seed, 3), 1 + Math.floorMod(seed, 2), CONTROLLER_CONFIG, nodeDecorator);
+                seed,
+                4 + Math.floorMod(seed, 3),
+                1 + Math.floorMod(seed, 2),
+                CONTROLLER_CONFIG,
+                nodeDecorator,
+                Math.floorMod(seed / 18, 2) == 0 ? Map.of("standby_min_lock_count", 1) : Map.of());
         simulation = operator.getSimulation();
         random = simulation.getRandom();
         closesLocks = Math.floorMod(seed / 6, 3) == 1;

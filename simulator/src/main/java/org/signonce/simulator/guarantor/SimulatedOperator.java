@@ -53,7 +53,7 @@ import org.signonce.simulator.common.SimulatedShardMap;
  * {@link SignOnceMonitor}.
  */
 public final class SimulatedOperator {
-    /** Pages of about two locks and early checkpoints, so that short runs cover both. */
+    /** Pages of about two locks, early checkpoints and frequent standby passes, so that short runs cover them. */
     private static final GuarantorConfig CONFIG = Json.applyOverrides(
             "scenario",
             GuarantorConfig.DEFAULTS,
@@ -67,6 +67,7 @@ public final class SimulatedOperator {
                     .put("page_bytes", 150)
                     .put("checkpoint_min_log_bytes", 2_000)
                     .put("checkpoint_bytes_per_second", 4_000)
+                    .put("standby_interval_millis", 500)
                     .put("max_unsettled_records", 8),
             GuarantorConfig.class);
 
@@ -75,6 +76,7 @@ public final class SimulatedOperator {
 
     private record NodeProcess(Environment environment, GuarantorNode node, ShardMapStore store) {}
 
+    private final GuarantorConfig config;
     private final PaymentFactory payments;
     private final Simulation simulation;
     private final SigningKey operatorKey;
@@ -106,6 +108,19 @@ public final class SimulatedOperator {
             int shardCount,
             @Nullable ControllerConfig controllerConfig,
             UnaryOperator<Environment> nodeDecorator) {
+        this(seed, nodeCount, shardCount, controllerConfig, nodeDecorator, Map.of());
+    }
+
+    /** Like the other constructor, with {@code settings} that override keys of {@link GuarantorConfig}. */
+    public SimulatedOperator(
+            long seed,
+            int nodeCount,
+            int shardCount,
+            @Nullable ControllerConfig controllerConfig,
+            UnaryOperator<Environment> nodeDecorator,
+            Map<String, ?> settings) {
+        this.config =
+                Json.applyOverrides("scenario", CONFIG, Json.getMapper().valueToTree(settings), GuarantorConfig.class);
         this.controllerConfig = controllerConfig;
         this.nodeDecorator = nodeDecorator;
         payments = new PaymentFactory(seed);
@@ -156,7 +171,7 @@ public final class SimulatedOperator {
         machine.boot(environment -> {
             SimulatedShardMap.Client store = shardMap.createClient(environment, nodeId);
             GuarantorNode node =
-                    new GuarantorNode(nodeDecorator.apply(environment), CONFIG, directory, nodeId, operatorKey, store);
+                    new GuarantorNode(nodeDecorator.apply(environment), config, directory, nodeId, operatorKey, store);
             node.start();
             processes.put(nodeId, new NodeProcess(environment, node, store));
             if (controllerConfig != null) {

@@ -21,11 +21,8 @@ import org.signonce.guarantor.control.ControllerConfig;
 import org.signonce.guarantor.control.admin.OperationKind;
 import org.signonce.guarantor.control.admin.ShardRequest;
 import org.signonce.guarantor.map.ShardConfiguration;
-import org.signonce.protocol.ExpectedFailure;
 import org.signonce.protocol.Payment;
-import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.config.Json;
-import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 import org.signonce.simulator.guarantor.PaymentFactory.OwnedLock;
@@ -61,27 +58,46 @@ class ControllerTest {
         }
     }
 
-    /** The spare gets its pages only after 14 s, the duration of a copy of 30 million locks. */
     @Test
     void signsAgainWithinFiveSecondsIfTheCopyIsLong() {
-        startOperator(1, 16, ControllerConfig.DEFAULTS);
-        List<String> memberIds = listShards().getFirst().getNodeIds();
-        List<Endpoint> members = memberIds.stream()
-                .map(nodeId -> operator.getMachine(nodeId).getEndpoint())
-                .toList();
-        Cancellable loss = simulation
+        for (int nodeCount = 4; nodeCount <= 6; nodeCount += 2) {
+            for (int memberIndex = 0; memberIndex < 3; memberIndex++) {
+                assertThat(measureSlowFailover(nodeCount, memberIndex, 1)).isLessThan(FAILOVER_LIMIT);
+            }
+        }
+    }
+
+    /** Shows that the previous test needs the standby copy. */
+    @Test
+    void waitsForTheFullCopyOfAShardWithoutAStandbyCopy() {
+        assertThat(measureSlowFailover(4, 0, Integer.MAX_VALUE)).isGreaterThan(Duration.ofSeconds(14));
+    }
+
+    /** The pages are so slow that a full copy takes 14 s, as with 30 million locks. */
+    private Duration measureSlowFailover(int nodeCount, int memberIndex, int standbyMinLockCount) {
+        startOperator(
+                new SimulatedOperator(
+                        1,
+                        nodeCount,
+                        1,
+                        ControllerConfig.DEFAULTS,
+                        UnaryOperator.identity(),
+                        Map.of("standby_min_lock_count", standbyMinLockCount)),
+                480);
+        simulation
                 .getNetwork()
-                .dropMessages(message -> message.isRequest()
-                        && message.request().method().name().startsWith("guarantor.read_page")
-                        && !members.contains(message.source()));
-        simulation.schedule(Duration.ofSeconds(14), loss::cancel);
+                .delayMessages(
+                        message -> message.isRequest()
+                                && message.request().method().name().startsWith("guarantor.read_page"),
+                        Duration.ofMillis(500));
+        simulation.runFor(Duration.ofMinutes(5));
+        locks = locks.subList(0, 8);
+        measureTimeUntilVoted();
 
-        operator.getMachine(memberIds.getFirst()).kill();
+        operator.getMachine(listShards().getFirst().getNodeIds().get(memberIndex))
+                .kill();
 
-        Duration pause = measureTimeUntilVoted();
-        ExpectedFailure.expectFailure(
-                "a failover waits for the spare's full copy",
-                () -> assertThat(pause).isLessThan(FAILOVER_LIMIT));
+        return measureTimeUntilVoted();
     }
 
     @Test
@@ -293,7 +309,11 @@ class ControllerTest {
     }
 
     private void startOperator(int shardCount, int lockCount, ControllerConfig config) {
-        operator = new SimulatedOperator(1, 4, shardCount, config, UnaryOperator.identity());
+        startOperator(new SimulatedOperator(1, 4, shardCount, config, UnaryOperator.identity()), lockCount);
+    }
+
+    private void startOperator(SimulatedOperator newOperator, int lockCount) {
+        operator = newOperator;
         simulation = operator.getSimulation();
         client = new GuarantorClient(simulation.addClientMachine("client").boot(), operator.getDirectory());
         locks = Stream.generate(operator.getPayments()::createLock)

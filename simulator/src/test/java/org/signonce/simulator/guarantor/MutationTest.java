@@ -3,9 +3,12 @@ package org.signonce.simulator.guarantor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -14,7 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.signonce.guarantor.feed.FeedProgress;
 import org.signonce.guarantor.feed.ProgressExchange;
 import org.signonce.guarantor.map.ShardConfiguration;
+import org.signonce.guarantor.map.ShardId;
 import org.signonce.guarantor.member.InstallRequest;
+import org.signonce.guarantor.member.LockPageRequest;
 import org.signonce.guarantor.member.LockPageResponse;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.member.MemberState;
@@ -33,6 +38,8 @@ import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
+import org.signonce.protocol.codec.ByteReader;
+import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
@@ -76,6 +83,16 @@ class MutationTest {
     @Test
     void findsADoubleSignatureWhenCopiesOmitClosedLocks() {
         assertViolationIsFound(SignOnceMonitor.DOUBLE_SIGNATURE, MutationTest::omitClosedLocksFromCopies);
+    }
+
+    @Test
+    void findsADoubleSignatureWhenAFailoverTrustsAStandbyCopy() {
+        assertViolationIsFound(SignOnceMonitor.DOUBLE_SIGNATURE, MutationTest::skipChangesAfterStandbyCopy);
+    }
+
+    @Test
+    void findsADoubleSignatureWhenAReplaySkipsNeededRecords() {
+        assertViolationIsFound(SignOnceMonitor.DOUBLE_SIGNATURE, MutationTest::skipRecordsInReplaySteps);
     }
 
     @Test
@@ -163,6 +180,58 @@ class MutationTest {
                                         response.page().next()),
                                 response.summary())
                         : response);
+    }
+
+    /** A member sends no changes to a node that has copied from it without a driver. */
+    private static Environment skipChangesAfterStandbyCopy(Environment environment) {
+        Set<ShardId> drivenShardIds = new HashSet<>();
+        Environment mutated =
+                Decorators.wrapHandler(environment, MemberMethods.INSPECT, handler -> (caller, shard, responder) -> {
+                    drivenShardIds.add(shard.getId());
+                    handler.handle(caller, shard, responder);
+                });
+        return Decorators.wrapHandler(mutated, MemberMethods.READ_PAGE, handler -> (caller, request, responder) -> {
+            if (request.afterSequence() == 0
+                    || drivenShardIds.contains(request.parent().getId())) {
+                handler.handle(caller, request, responder);
+            } else {
+                // The floor excludes every lock from the totals, which would otherwise reveal the omission.
+                handler.handle(
+                        caller,
+                        new LockPageRequest(
+                                request.parent(), request.range(), Long.MAX_VALUE, request.cursor(), Long.MAX_VALUE),
+                        responder);
+            }
+        });
+    }
+
+    /** A node that replays its log in steps keeps its install records, but no lock. */
+    @SuppressWarnings("unchecked")
+    private static Environment skipRecordsInReplaySteps(Environment environment) {
+        Storage storage = Decorators.override(Storage.class, environment.getStorage(), "openLog", names -> {
+            RecordLog log = environment.getStorage().openLog((String) names[0]);
+            return Decorators.override(RecordLog.class, log, "scan", arguments -> {
+                var callback = (Consumer<List<RecordLog.Entry>>) arguments[2];
+                log.scan(
+                        (Long) arguments[0],
+                        (Integer) arguments[1],
+                        entries -> callback.accept(entries.stream()
+                                .map(MutationTest::removeRecords)
+                                .toList()));
+                return null;
+            });
+        });
+        return Decorators.override(Environment.class, environment, "getStorage", _ -> storage);
+    }
+
+    private static RecordLog.Entry removeRecords(RecordLog.Entry entry) {
+        LogEntry decoded = new ByteReader(new NetworkId(Hash.ZERO), entry.payload()).readFully(LogEntry::readTagged);
+        if (!(decoded instanceof LogEntry.Spends || decoded instanceof LogEntry.Page)) {
+            return entry;
+        }
+        Encodable empty = writer -> LogEntry.writeTagged(writer, new LogEntry.Spends(0, 0, List.of()));
+        byte[] payload = empty.encode();
+        return new RecordLog.Entry(entry.position() + entry.payload().length - payload.length, payload);
     }
 
     private static Environment rewriteClosures(Environment environment, UnaryOperator<LockSettlement.Closed> rewriter) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,17 +33,32 @@ import org.signonce.runtime.simulated.Simulation;
 abstract class OperatorFixture {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    final SimulatedOperator operator = new SimulatedOperator(1, 4, 1, null, this::decorateNode);
-    final Simulation simulation = operator.getSimulation();
-    final PaymentFactory payments = operator.getPayments();
-    final Environment driverEnvironment = operator.addMachine("driver").boot();
-    final Reconfigurer reconfigurer =
-            new Reconfigurer(driverEnvironment, operator.getShardMap().createClient(driverEnvironment, "driver"));
-    final GuarantorClient client =
-            new GuarantorClient(simulation.addClientMachine("client").boot(), operator.getDirectory());
-    final PaymentFactory.OwnedLock lock = payments.createLock();
-    final Payment payment = payments.createPayment(lock, 0, 100);
-    final Payment conflictingPayment = payments.createPayment(lock, 50, 100);
+    final SimulatedOperator operator;
+    final Simulation simulation;
+    final PaymentFactory payments;
+    final Environment driverEnvironment;
+    final Reconfigurer reconfigurer;
+    final GuarantorClient client;
+    final PaymentFactory.OwnedLock lock;
+    final Payment payment;
+    final Payment conflictingPayment;
+
+    OperatorFixture() {
+        this(Map.of());
+    }
+
+    OperatorFixture(Map<String, ?> settings) {
+        operator = new SimulatedOperator(1, 4, 1, null, this::decorateNode, settings);
+        simulation = operator.getSimulation();
+        payments = operator.getPayments();
+        driverEnvironment = operator.addMachine("driver").boot();
+        reconfigurer =
+                new Reconfigurer(driverEnvironment, operator.getShardMap().createClient(driverEnvironment, "driver"));
+        client = new GuarantorClient(simulation.addClientMachine("client").boot(), operator.getDirectory());
+        lock = payments.createLock();
+        payment = payments.createPayment(lock, 0, 100);
+        conflictingPayment = payments.createPayment(lock, 50, 100);
+    }
 
     @BeforeEach
     void activateShard() {

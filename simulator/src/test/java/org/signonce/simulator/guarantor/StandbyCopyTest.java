@@ -1,0 +1,132 @@
+package org.signonce.simulator.guarantor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.guarantor.reconfiguration.ReconfigurationPlan;
+import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+
+/** The spare {@code n3} follows the shard, and holds every record when it becomes a member. */
+class StandbyCopyTest extends OperatorFixture {
+    private static final int LOCK_COUNT = 40;
+    private static final Duration COPY_DURATION = Duration.ofSeconds(5);
+
+    private final List<PaymentFactory.OwnedLock> locks = createLocks(LOCK_COUNT);
+    private long copiedLockCount;
+
+    StandbyCopyTest() {
+        super(Map.of("standby_min_lock_count", 20, "max_table_bytes", 30_000));
+    }
+
+    @BeforeEach
+    void awaitStandbyCopy() {
+        assertVoted(spendEach(locks, 0));
+        simulation.runFor(COPY_DURATION);
+        assertThat(getLockCount("n3")).isEqualTo(LOCK_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n0", "n1", "n2"})
+    void readsOnlyTheChangesAfterAnyMemberFails(String failedNodeId) {
+        List<PaymentFactory.OwnedLock> changedLocks = locks.subList(0, 5);
+        List<Payment> lastPayments = spendEach(changedLocks, 10);
+        assertVoted(lastPayments);
+        operator.getMachine(failedNodeId).losePower();
+
+        failOverToSpare(failedNodeId);
+
+        assertThat(copiedLockCount).isLessThanOrEqualTo(changedLocks.size());
+        assertRefused(RefusalCode.CONFLICT, spendEach(locks, 5));
+        assertRefused(RefusalCode.CONFLICT, spendEach(changedLocks, 15));
+        assertVoted(lastPayments);
+    }
+
+    @Test
+    void copiesEverythingAfterTheSpareRestartsOnAnOldDisk() {
+        var oldDisk = backUpDisk("n3");
+        assertVoted(spendEach(locks, 10));
+        simulation.runFor(COPY_DURATION);
+
+        restartNode("n3", oldDisk);
+        failOverToSpare("n0");
+
+        assertRefused(RefusalCode.CONFLICT, spendEach(locks, 15));
+    }
+
+    @Test
+    void keepsItsRecordsThroughAPowerLossAfterTheFailover() {
+        failOverToSpare("n0");
+
+        restartNodes("n0", "n1", "n3");
+        restartWithEmptyDisk("n2");
+        moveShard("n3", "n1", "n0");
+
+        assertRefused(RefusalCode.CONFLICT, spendEach(locks, 5));
+    }
+
+    @Test
+    void startsAgainWhenManyOfItsLocksHaveClosed() {
+        List<PaymentFactory.OwnedLock> closedLocks = locks.subList(0, 15);
+        closedLocks.forEach(operator::closeLock);
+
+        simulation.runFor(Duration.ofSeconds(90));
+
+        assertThat(getLockCount("n3")).isEqualTo(LOCK_COUNT - closedLocks.size());
+        failOverToSpare("n2");
+        assertThat(copiedLockCount).isZero();
+        assertRefused(RefusalCode.CONFLICT, spendEach(locks, 5));
+        assertRefused(RefusalCode.CONFLICT, spendEach(closedLocks, 500));
+    }
+
+    @Test
+    void keepsNoCopyThatExceedsTheTableLimit() {
+        assertVoted(spendEach(createLocks(300), 0));
+
+        simulation.runFor(COPY_DURATION);
+
+        assertThat(getLockCount("n3")).isZero();
+    }
+
+    @Test
+    void keepsNoCopyOfASmallShard() {
+        locks.subList(0, 25).forEach(operator::closeLock);
+
+        simulation.runFor(Duration.ofSeconds(200));
+
+        assertThat(getLockCount("n3")).isZero();
+    }
+
+    @Test
+    void interruptsNoSlowMove() {
+        assertVoted(spendEach(locks, 10));
+
+        assertThat(reconfigure(ReconfigurationPlan.createMove(getShard(), List.of("n3", "n1", "n2"), 500)))
+                .isInstanceOf(ReconfigurationResult.Activated.class);
+
+        simulation.runFor(COPY_DURATION);
+        assertThat(getLockCount("n0")).isEqualTo(LOCK_COUNT);
+        assertRefused(RefusalCode.CONFLICT, spendEach(locks, 15));
+    }
+
+    /** Makes the spare the primary, so that its table decides the later votes. */
+    private void failOverToSpare(String failedNodeId) {
+        List<String> nodeIds = operator.getNodeIds().reversed().stream()
+                .filter(nodeId -> !nodeId.equals(failedNodeId))
+                .toList();
+        ReconfigurationResult result = simulation.await(callback -> reconfigurer.reconfigure(
+                ReconfigurationPlan.createFailover(getShard(), nodeIds),
+                progress -> copiedLockCount = progress.copiedLockCount(),
+                callback));
+        assertThat(result).isInstanceOf(ReconfigurationResult.Activated.class);
+        client.prefetch(operator.getOperatorKey());
+        simulation.runFor(Duration.ofSeconds(2));
+    }
+}
