@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.guarantor.config.GuarantorConfig;
+import org.signonce.guarantor.feed.SettlementFollower;
 import org.signonce.guarantor.feed.SpendFollower;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.map.ShardMapStore;
@@ -99,7 +100,11 @@ public final class GuarantorNode implements Node {
                 new SpendFollower(environment, directory, operatorKey.getPublicKey(), store.getTable(), replicas);
         follower.start();
 
-        VoteService votes = new VoteService(environment, config, directory, operatorKey, store, replicas, follower);
+        var settlements =
+                new SettlementFollower(environment, config, directory, operatorKey.getPublicKey(), store, replicas);
+        settlements.start();
+        VoteService votes =
+                new VoteService(environment, config, directory, operatorKey, store, replicas, follower, settlements);
         votes.start();
         new StatementService(environment, directory, operatorKey, store, replicas, follower, votes::hasBacklog).start();
         new LedgerRelay(environment, directory).registerMethods();

@@ -26,6 +26,7 @@ import org.signonce.ledger.service.Partition;
 import org.signonce.ledger.service.PartitionFacts;
 import org.signonce.ledger.service.QueryService;
 import org.signonce.ledger.service.ReturnService;
+import org.signonce.ledger.service.SettlementFeedService;
 import org.signonce.ledger.service.SpendFeedService;
 import org.signonce.ledger.service.SubmissionQueue;
 import org.signonce.ledger.service.SubmissionService;
@@ -153,8 +154,10 @@ public final class LedgerNode implements Node {
                 config.snapshotIntervalBytes());
         partition = started;
         SubmissionQueue submissions = new SubmissionQueue(config.maxBacklogBytes());
-        SubmissionService submissionService =
-                new SubmissionService(environment, started, submissions, space, config.maxMerchantAccounts());
+        var settlementFeed = new SettlementFeedService(environment, started);
+        settlementFeed.register();
+        SubmissionService submissionService = new SubmissionService(
+                environment, started, submissions, settlementFeed, space, config.maxMerchantAccounts());
         submissionService.register();
         QueryService queries = new QueryService(environment, started, submissions);
         queries.register();

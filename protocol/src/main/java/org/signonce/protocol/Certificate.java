@@ -3,6 +3,7 @@ package org.signonce.protocol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -65,6 +66,15 @@ public record Certificate(SignedSpend signedSpend, List<Vote> votes) implements 
             voterBits |= member >= 0 && vote.verify() ? MemberSet.of(member).bits() : 0;
         }
         return new MemberSet(voterBits);
+    }
+
+    /** Passes the trees of the votes and the index of this spend's leaf to {@code consumer}, some of them repeatedly. */
+    public void forEachLeaf(ObjIntConsumer<VoteTree> consumer) {
+        if (votes instanceof VoteList shared) {
+            shared.forEachLeaf((signed, leafIndex) -> consumer.accept(signed.tree(), leafIndex));
+        } else {
+            votes.forEach(vote -> consumer.accept(vote.root().tree(), vote.leafIndex()));
+        }
     }
 
     /** Returns this certificate with only the first valid vote of each member of {@code committee}. */

@@ -1,6 +1,7 @@
 package org.signonce.protocol;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +87,7 @@ public final class VoteTree {
     }
 
     /** Returns the size of the left subtree of a complete tree with at least two leaves. */
-    static int countLeftLeaves(int leafCount) {
+    private static int countLeftLeaves(int leafCount) {
         return Integer.highestOneBit(leafCount - 1);
     }
 
@@ -159,6 +160,49 @@ public final class VoteTree {
             leaf++;
         }
         return node.isComplete && leaf == node.endLeaf;
+    }
+
+    /**
+     * Describes some leaves by their paths, which are the same in the whole tree and in a pruned one. Each node, in preorder,
+     * takes two bits: none of its leaves, all of them, or see its children.
+     */
+    public byte[] encodeLeafSet(BitSet leafIndexes) {
+        BitSet bits = new BitSet();
+        encodeLeafSet(root, leafIndexes, bits, 0);
+        return bits.toByteArray();
+    }
+
+    /** Returns the position after the bits of {@code node}. */
+    private static int encodeLeafSet(Node node, BitSet leafIndexes, BitSet bits, int position) {
+        int firstIndex = leafIndexes.nextSetBit(node.firstLeaf);
+        if (firstIndex < 0 || firstIndex >= node.endLeaf) {
+            return position + 2;
+        }
+        if (node.left == null
+                || node.right == null
+                || (node.isComplete && leafIndexes.nextClearBit(node.firstLeaf) >= node.endLeaf)) {
+            bits.set(position);
+            return position + 2;
+        }
+        bits.set(position + 1);
+        return encodeLeafSet(node.right, leafIndexes, bits, encodeLeafSet(node.left, leafIndexes, bits, position + 2));
+    }
+
+    /** Returns the indexes that {@code leafSet} has in a whole tree of {@code leafCount} leaves. */
+    public static BitSet decodeLeafSet(byte[] leafSet, int leafCount) {
+        BitSet leafIndexes = new BitSet(leafCount);
+        decodeLeafSet(BitSet.valueOf(leafSet), 0, 0, leafCount, leafIndexes);
+        return leafIndexes;
+    }
+
+    private static int decodeLeafSet(BitSet bits, int position, int firstLeaf, int endLeaf, BitSet leafIndexes) {
+        if (bits.get(position + 1) && endLeaf - firstLeaf > 1) {
+            int middle = firstLeaf + countLeftLeaves(endLeaf - firstLeaf);
+            int rightPosition = decodeLeafSet(bits, position + 2, firstLeaf, middle, leafIndexes);
+            return decodeLeafSet(bits, rightPosition, middle, endLeaf, leafIndexes);
+        }
+        leafIndexes.set(firstLeaf, endLeaf, bits.get(position));
+        return position + 2;
     }
 
     public NetworkId getNetworkId() {

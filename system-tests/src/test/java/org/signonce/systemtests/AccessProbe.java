@@ -68,6 +68,8 @@ import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.api.ledger.SettlementFeedMethods;
+import org.signonce.protocol.api.ledger.SettlementFeedQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendFeedCursor;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
@@ -347,6 +349,9 @@ final class AccessProbe implements AutoCloseable {
                         network.operators().getFirst().key(),
                         KeyRange.ALL,
                         SpendFeedCursor.of(SpendFeedPosition.START)));
+        callMethod(
+                SettlementFeedMethods.READ_SETTLEMENT_FEED,
+                new SettlementFeedQuery(network.operators().getFirst().key(), KeyRange.ALL, 0));
         callMethod(GatewayMethods.GET_TIME_BOUND, Empty.INSTANCE);
         callMethod(WatchtowerMethods.READ_FEED, new FeedQuery(FeedCursor.START, false, 0));
     }

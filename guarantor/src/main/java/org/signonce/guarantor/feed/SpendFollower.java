@@ -62,7 +62,7 @@ public final class SpendFollower {
                         replicas,
                         context.progress())
                 .start();
-        replicas.setPrimaryListener(this::startFollowers);
+        replicas.addPrimaryListener(this::startFollowers);
         context.environment()
                 .getMetrics()
                 .registerGauge(

@@ -3,7 +3,10 @@ package org.signonce.guarantor.member;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -22,21 +25,25 @@ import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RecordTable;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.PartitionKey;
+import org.signonce.protocol.api.ledger.ClosedLock;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 
 /**
- * Asks the ledger about locks, coalesces their old records whose coins it shows as spent, and closes the locks that have
- * no coin left. Any other record may belong to a failed tap, whose money returns only if this operator can still vote for
- * it. The results go to all members of the shard, so that the ledger is asked once for each operator.
+ * Coalesces the old records whose coins the ledger shows as spent, and closes the locks that have no coin left. Any other record
+ * may belong to a failed tap, whose money returns only if this operator can still vote for it. The results go to all members of
+ * the shard, so that one member learns them for its operator. It looks up the locks that the settlement feed has not covered.
  *
  * <p>It leaves a sealed shard alone, because a copy of it is verified against totals that a settlement would change.
  */
-final class LockSettler {
+public final class LockSettler {
+    private static final IntervalSet ALL_COINS = IntervalSet.ofBounds(0, Long.MAX_VALUE);
+
     private final Environment environment;
     private final LockStore store;
     private final RecordTable table;
@@ -45,8 +52,9 @@ final class LockSettler {
     private final LedgerClient ledger;
     private final boolean hasLedger;
     private final Duration replicationTimeout;
+    private final Counter lookupCounter;
 
-    LockSettler(
+    public LockSettler(
             Environment environment,
             GuarantorConfig config,
             NetworkDirectory directory,
@@ -60,6 +68,36 @@ final class LockSettler {
         this.ledger = new LedgerClient(environment, directory, Duration.ZERO);
         this.hasLedger = !directory.ledgerPartitions().isEmpty();
         this.replicationTimeout = Duration.ofMillis(config.replicationTimeoutMillis());
+        this.lookupCounter = environment
+                .getMetrics()
+                .getCounter(
+                        "signonce_guarantor_lock_lookups_total", "Locks about which this node has asked the ledger.");
+    }
+
+    /** Closes those of {@code closedLocks} that the table holds without a recent record. */
+    public void closeLocks(ShardConfiguration shard, List<ClosedLock> closedLocks) {
+        Map<LockKey, List<Long>> numbersByLock = new LinkedHashMap<>();
+        for (ClosedLock closed : closedLocks) {
+            LockReference lock = closed.lock();
+            if (shard.range().contains(lock.partitionKey())) {
+                numbersByLock.put(
+                        new LockKey(lock.partitionKey(), lock.idWord0(), lock.idWord1()), closed.lockNumbers());
+            }
+        }
+        if (!numbersByLock.isEmpty() && replicas.isServing(shard)) {
+            List<LockKey> locks = coalesceLocks(
+                    shard, List.copyOf(numbersByLock.keySet()), Collections.nCopies(numbersByLock.size(), ALL_COINS));
+            writeClosures(shard, locks, locks.stream().map(numbersByLock::get).toList(), _ -> {});
+        }
+    }
+
+    /** Logs {@code entry}, which this member's table already reflects, and sends it to the other members. */
+    void shareSettlements(ShardConfiguration shard, LogEntry.Settlements entry) {
+        if (!entry.locks().isEmpty()) {
+            // Without the entry, a replay would hold every record of the log at once.
+            store.append(entry);
+            sendToMembers(shard, entry, _ -> {});
+        }
     }
 
     /**
@@ -98,12 +136,13 @@ final class LockSettler {
             List<LockKey> locks,
             BiConsumer<LockKey, IntervalSet> onSpentRanges,
             Consumer<OptionalInt> callback) {
+        lookupCounter.add(locks.size());
         ledger.getSpentRanges(toReferences(locks), result -> {
             if (result instanceof CallResult.Success<List<IntervalSet>>(List<IntervalSet> spentRanges)) {
                 for (int index = 0; index < locks.size(); index++) {
                     onSpentRanges.accept(locks.get(index), spentRanges.get(index));
                 }
-                closeLocks(
+                lookUpClosures(
                         shard,
                         replicas.isServing(shard) ? coalesceLocks(shard, locks, spentRanges) : List.of(),
                         closedCount -> callback.accept(OptionalInt.of(closedCount)));
@@ -124,11 +163,7 @@ final class LockSettler {
         var entry = new LogEntry.Settlements(LockStore.getTimeSeconds(environment), settlements);
         table.applySettlements(entry);
 
-        if (!settlements.isEmpty()) {
-            // Without the entry, a replay would hold every record of the log at once.
-            store.append(entry);
-            sendToMembers(shard, entry, _ -> {});
-        }
+        shareSettlements(shard, entry);
         return IntStream.range(0, locks.size())
                 .filter(index -> spentRanges.get(index).contains(0, Long.MAX_VALUE))
                 .mapToObj(locks::get)
@@ -136,31 +171,37 @@ final class LockSettler {
                 .toList();
     }
 
-    /** This member closes a lock last, so that it tries again as long as another member may have missed the entry. */
-    private void closeLocks(ShardConfiguration shard, List<LockKey> locks, IntConsumer callback) {
+    private void lookUpClosures(ShardConfiguration shard, List<LockKey> locks, IntConsumer callback) {
         ledger.getClosedLockNumbers(toReferences(locks), result -> {
-            List<LockSettlement> closures = new ArrayList<>();
             if (result instanceof CallResult.Success<List<List<Long>>>(List<List<Long>> numbers)) {
-                for (int index = 0; index < locks.size(); index++) {
-                    long fallbackTimeMillis = table.getFallbackTimeMillis(locks.get(index), -1);
-                    if (fallbackTimeMillis >= 0 && !numbers.get(index).isEmpty()) {
-                        closures.add(
-                                new LockSettlement.Closed(locks.get(index), fallbackTimeMillis, numbers.get(index)));
-                    }
-                }
-            }
-            if (closures.isEmpty()) {
+                writeClosures(shard, locks, numbers, callback);
+            } else {
                 callback.accept(0);
-                return;
             }
-            var entry = new LogEntry.Settlements(LockStore.getTimeSeconds(environment), closures);
-            sendToMembers(shard, entry, isDurable -> {
-                boolean isClosed = isDurable && replicas.isServing(shard);
-                if (isClosed) {
-                    store.write(entry);
-                }
-                callback.accept(isClosed ? closures.size() : 0);
-            });
+        });
+    }
+
+    /** This member closes a lock last, so that it tries again as long as another member may have missed the entry. */
+    private void writeClosures(
+            ShardConfiguration shard, List<LockKey> locks, List<List<Long>> numbers, IntConsumer callback) {
+        List<LockSettlement> closures = new ArrayList<>();
+        for (int index = 0; index < locks.size(); index++) {
+            long fallbackTimeMillis = table.getFallbackTimeMillis(locks.get(index), -1);
+            if (fallbackTimeMillis >= 0 && !numbers.get(index).isEmpty()) {
+                closures.add(new LockSettlement.Closed(locks.get(index), fallbackTimeMillis, numbers.get(index)));
+            }
+        }
+        if (closures.isEmpty()) {
+            callback.accept(0);
+            return;
+        }
+        var entry = new LogEntry.Settlements(LockStore.getTimeSeconds(environment), closures);
+        sendToMembers(shard, entry, isDurable -> {
+            boolean isClosed = isDurable && replicas.isServing(shard);
+            if (isClosed) {
+                store.write(entry);
+            }
+            callback.accept(isClosed ? closures.size() : 0);
         });
     }
 

@@ -63,8 +63,8 @@ public final class ReplicaSet {
     }
 
     /** Makes {@code listener} receive each primary that this process becomes. */
-    public void setPrimaryListener(Consumer<ShardPrimary> listener) {
-        primaryListener = listener;
+    public void addPrimaryListener(Consumer<ShardPrimary> listener) {
+        primaryListener = primaryListener.andThen(listener);
     }
 
     /** Returns the other nodes in the latest known map. */

@@ -10,7 +10,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.store.LockKey;
+import org.signonce.guarantor.store.LockSettlement;
 import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RecordTable;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
@@ -27,6 +29,10 @@ final class TableSweep {
     private static final long MIN_STEP_DELAY_MILLIS = 2;
     private static final long MAX_STEP_DELAY_MILLIS = 50;
     private static final int MAX_QUERIES_IN_FLIGHT = 32;
+    private static final long FAILURE_PAUSE_MILLIS = 1_000;
+
+    /** Each message to the other members costs them an fsync. */
+    private static final int MIN_SHARED_LOCKS = 1_024;
     /** A backup leaves a lock to the primary for this many rounds, and then assumes that it has missed the result. */
     private static final int BACKUP_LAG_ROUNDS = 4;
 
@@ -40,10 +46,12 @@ final class TableSweep {
     private final Deque<ShardConfiguration> pendingShards;
     private final long lockCount;
     private final Counter forcedCounter;
+    private final List<LockSettlement> coalescedLocks = new ArrayList<>();
     private final List<LockKey> dueLocks = new ArrayList<>();
     private @Nullable KeyRange remainingKeys;
     private int queryCount;
     private boolean hasQueryFailed;
+    private long retryMillis;
 
     TableSweep(
             Environment environment,
@@ -87,7 +95,7 @@ final class TableSweep {
     private long sweepKeys(ShardConfiguration shard) {
         KeyRange keys = remainingKeys == null ? shard.range() : remainingKeys;
         Replica replica = replicas.findReplica(shard.getId());
-        remainingKeys = replica == null
+        remainingKeys = replica == null || replica.isSealed()
                 ? null
                 : table.sweep(
                         keys,
@@ -95,7 +103,12 @@ final class TableSweep {
                         LockStore.getTimeSeconds(environment)
                                 - (replica.getPrimary() == null ? BACKUP_LAG_ROUNDS * roundInterval.toSeconds() : 0),
                         LOCKS_PER_STEP,
+                        coalescedLocks::add,
                         dueLocks::add);
+        // A seal that loses this list leaves the other members with more records, which is safe.
+        if (coalescedLocks.size() >= MIN_SHARED_LOCKS || remainingKeys == null) {
+            shareCoalescedLocks(shard);
+        }
         while (dueLocks.size() >= (remainingKeys == null ? 1 : LedgerMethods.MAX_LOCK_REFERENCES)) {
             List<LockKey> batch =
                     dueLocks.subList(Math.max(0, dueLocks.size() - LedgerMethods.MAX_LOCK_REFERENCES), dueLocks.size());
@@ -108,9 +121,18 @@ final class TableSweep {
         return table.countLocks(remainingKeys == null ? keys : new KeyRange(keys.start(), remainingKeys.start()));
     }
 
-    /** After a failure, one query at a time tests the ledger, so that the sweep does not wait for many timeouts. */
+    private void shareCoalescedLocks(ShardConfiguration shard) {
+        if (replicas.isServing(shard)) {
+            settler.shareSettlements(
+                    shard,
+                    new LogEntry.Settlements(LockStore.getTimeSeconds(environment), List.copyOf(coalescedLocks)));
+        }
+        coalescedLocks.clear();
+    }
+
+    /** After a failure, one query at a time tests the ledger, so that the sweep neither waits for many timeouts nor adds to an overload. */
     private void settleBatch(ShardConfiguration shard, List<LockKey> locks) {
-        if (hasQueryFailed && queryCount > 0) {
+        if (hasQueryFailed && (queryCount > 0 || environment.getMonotonicMillis() < retryMillis)) {
             limitUnsettledRecords(shard, locks, Map.of());
             return;
         }
@@ -119,6 +141,7 @@ final class TableSweep {
         settler.settleLocks(shard, locks, spentRanges::put, closedCount -> {
             queryCount--;
             hasQueryFailed = closedCount.isEmpty();
+            retryMillis = environment.getMonotonicMillis() + FAILURE_PAUSE_MILLIS;
             limitUnsettledRecords(shard, locks, spentRanges);
         });
     }

@@ -1,5 +1,6 @@
 package org.signonce.guarantor.store;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -24,7 +25,7 @@ final class LockSegment {
     /** The ledger is asked again about an unsettled record after a quarter of its age, and at least this often. */
     private static final long MAX_RETRY_SECONDS = 600;
 
-    /** An old record waits this long for the newer ones of its lock, so that one query settles them all. */
+    /** An old record waits this long for the newer ones of its lock, so that one step coalesces them all. */
     private static final long MAX_GROUPING_SECONDS = 20;
 
     static final int MIN_BUSY_RECORDS = 4_096;
@@ -54,6 +55,9 @@ final class LockSegment {
     private final SlotArray slots;
     private final Int2ObjectOpenHashMap<LockState> decodedStates = new Int2ObjectOpenHashMap<>(0);
     private final SettlementSchedule schedule = new SettlementSchedule();
+    /** The {@link SpentPrefix#end} of scheduled slots. It is in no log or copy. */
+    private final Int2LongOpenHashMap spentEnds = new Int2LongOpenHashMap(0);
+
     private long coveredAmount;
     private long maxSequence;
     private long minFallbackTimeMillis = Long.MAX_VALUE;
@@ -253,38 +257,82 @@ final class LockSegment {
     void removeSlot(int slot) {
         coveredAmount -= slots.getCoveredAmount(slot);
         decodedStates.remove(slot);
+        spentEnds.remove(slot);
         slots.removeSlot(slot);
     }
 
-    /** Passes the locks of {@code range} that are due for a query of the ledger to {@code consumer}. */
-    void findCoalescibleLocks(KeyRange range, long nowSeconds, Consumer<LockKey> consumer) {
+    /** See {@link RecordTable#addSpentPrefixes}. */
+    void addSpentPrefix(SpentPrefix prefix) {
+        int slot = slots.findSlot(prefix.lock());
+        if (slot != SlotArray.ABSENT && schedule.containsSlot(slot)) {
+            spentEnds.mergeLong(slot, prefix.end(), Math::max);
+        }
+    }
+
+    /** See {@link RecordTable#sweep}. */
+    void sweepDueLocks(
+            KeyRange range, long nowSeconds, Consumer<LockSettlement> onCoalesced, Consumer<LockKey> onUnsettled) {
         schedule.visitDueSlots(nowSeconds, slot -> {
-            if (!slots.isUsed(slot) || isInterval(slot)) {
-                return SettlementSchedule.NEVER;
-            }
-            if (!slots.isInRange(slot, range)) {
+            if (slots.isUsed(slot) && !slots.isInRange(slot, range)) {
                 return nowSeconds;
             }
-            LockState state = decodeState(slot);
-            if (state.getRecordCount() == 0) {
-                return SettlementSchedule.NEVER;
+            long dueSeconds = !slots.isUsed(slot) || isInterval(slot)
+                    ? SettlementSchedule.NEVER
+                    : sweepLock(slot, nowSeconds, onCoalesced, onUnsettled);
+            if (dueSeconds == SettlementSchedule.NEVER) {
+                spentEnds.remove(slot);
             }
-            long dueSeconds = getSettlementSeconds(
-                    Math.min(state.getNewestRecordSeconds(), state.getOldestRecordSeconds() + MAX_GROUPING_SECONDS));
-            if (dueSeconds > nowSeconds) {
-                return dueSeconds;
-            }
-            consumer.accept(slots.getKey(slot));
-            // Each sweep must count the records that fall under the node's limit.
-            return state.getRecordCount() > context.protectedRecordCount
-                    ? nowSeconds
-                    : nowSeconds + Math.min((nowSeconds - dueSeconds) / 4, MAX_RETRY_SECONDS);
+            return dueSeconds;
         });
+    }
+
+    /** Returns the next due time of {@code slot}. */
+    private long sweepLock(
+            int slot, long nowSeconds, Consumer<LockSettlement> onCoalesced, Consumer<LockKey> onUnsettled) {
+        LockState state = decodeState(slot);
+        long dueSeconds = getDueSeconds(state);
+        if (dueSeconds > nowSeconds) {
+            return dueSeconds;
+        }
+        long spentEnd = spentEnds.get(slot);
+        if (spentEnd > 0) {
+            IntervalSet spentRanges = IntervalSet.ofBounds(0, spentEnd);
+            long previousSequence = context.sequence;
+            int oldCount = coalesceState(slot, state, spentRanges, nowSeconds, LockState.UNLIMITED);
+            if (context.sequence > previousSequence) {
+                onCoalesced.accept(new LockSettlement.Spent(slots.getKey(slot), spentRanges));
+            }
+            if (oldCount == 0) {
+                return getDueSeconds(state);
+            }
+        }
+        onUnsettled.accept(slots.getKey(slot));
+        // Each sweep must count the records that fall under the node's limit.
+        return state.getRecordCount() > context.protectedRecordCount
+                ? nowSeconds
+                : nowSeconds + Math.min((nowSeconds - dueSeconds) / 4, MAX_RETRY_SECONDS);
+    }
+
+    private static long getDueSeconds(LockState state) {
+        return state.getRecordCount() == 0
+                ? SettlementSchedule.NEVER
+                : getSettlementSeconds(Math.min(
+                        state.getNewestRecordSeconds(), state.getOldestRecordSeconds() + MAX_GROUPING_SECONDS));
     }
 
     /** See {@link RecordTable#coalesceLock}. */
     int coalesceLock(int slot, IntervalSet spentRanges, long nowSeconds, int maxUnsettledCount) {
-        LockState decoded = decodeState(slot);
+        LockState state = decodeState(slot);
+        long previousSequence = context.sequence;
+        int oldCount = coalesceState(slot, state, spentRanges, nowSeconds, maxUnsettledCount);
+        if (oldCount == 0 && state.getRecordCount() > 0 && context.sequence > previousSequence) {
+            schedule.postponeSlot(slot);
+        }
+        return oldCount;
+    }
+
+    private int coalesceState(
+            int slot, LockState decoded, IntervalSet spentRanges, long nowSeconds, int maxUnsettledCount) {
         applyChange(slot, decoded, state -> {
             boolean changed = state.coalesceOldRecords(spentRanges, nowSeconds, maxUnsettledCount);
             return state.enforceLimits() || changed;

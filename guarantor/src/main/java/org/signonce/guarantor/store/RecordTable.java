@@ -362,13 +362,28 @@ public final class RecordTable {
         }
     }
 
+    /** Remembers {@code prefixes} for the sweeps of the locks that have exact records. */
+    public void addSpentPrefixes(List<SpentPrefix> prefixes) {
+        prefetcher.forEach(prefixes, SpentPrefix::lock, prefix -> {
+            LockSegment segment = findSegment(prefix.lock());
+            if (segment != null) {
+                segment.addSpentPrefix(prefix);
+            }
+        });
+    }
+
     /**
-     * Removes the locks of {@code range} whose fallback time is before {@code floorMillis}, and passes those with old
-     * records to {@code onCoalescible}, from the start of the range until about {@code maxLockCount} locks are visited.
-     * Returns the remaining keys, or null.
+     * Visits about {@code maxLockCount} locks from the start of {@code range}, and returns the remaining keys, or null. It removes
+     * the locks whose fallback time is before {@code floorMillis}. It coalesces the old records within a {@link SpentPrefix}, and
+     * passes each such change to {@code onCoalesced}. The locks with other old records go to {@code onUnsettled}.
      */
     public @Nullable KeyRange sweep(
-            KeyRange range, long floorMillis, long nowSeconds, int maxLockCount, Consumer<LockKey> onCoalescible) {
+            KeyRange range,
+            long floorMillis,
+            long nowSeconds,
+            int maxLockCount,
+            Consumer<LockSettlement> onCoalesced,
+            Consumer<LockKey> onUnsettled) {
         List<LockSegment> segments = new ArrayList<>();
         KeyRange remainingKeys = null;
         int lockCount = 0;
@@ -382,7 +397,7 @@ public final class RecordTable {
         }
         for (LockSegment segment : segments) {
             removeLocks(segment, range, floorMillis - 1);
-            segment.findCoalescibleLocks(range, nowSeconds, onCoalescible);
+            segment.sweepDueLocks(range, nowSeconds, onCoalesced, onUnsettled);
         }
         return remainingKeys;
     }

@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 
 /**
- * The slots of one segment that may have exact records, each with the time at which to ask the ledger about it. A sweep
+ * The slots of one segment that may have exact records, each with the time at which to coalesce them. A sweep
  * reads this list, and touches no slot that is not due. An entry may outlive its lock.
  */
 final class SettlementSchedule {
@@ -15,7 +15,11 @@ final class SettlementSchedule {
     private static final int SLOT_BITS = 30;
     private static final long MAX_DUE_SECONDS = Long.MAX_VALUE >>> SLOT_BITS;
 
+    /** Exceeds the time after which a primary coalesces a busy lock again, so that its backups never decode that lock. */
+    static final long POSTPONEMENT_SECONDS = 40;
+
     private final BitSet scheduledSlots = new BitSet();
+    private final BitSet postponedSlots = new BitSet();
     private final LongArrayList entries = new LongArrayList(0);
 
     boolean containsSlot(int slot) {
@@ -30,13 +34,21 @@ final class SettlementSchedule {
         }
     }
 
+    /** Skips the next visit of {@code slot}, whose lock has just lost all its old records. */
+    void postponeSlot(int slot) {
+        postponedSlots.set(slot);
+    }
+
     /** Passes each due slot to {@code visitor}, which returns its next due time and must not add a slot. */
     void visitDueSlots(long nowSeconds, IntToLongFunction visitor) {
         int keptCount = 0;
         for (int index = 0; index < entries.size(); index++) {
             int slot = (int) entries.getLong(index) & ((1 << SLOT_BITS) - 1);
             long dueSeconds = entries.getLong(index) >>> SLOT_BITS;
-            if (dueSeconds <= nowSeconds) {
+            if (dueSeconds <= nowSeconds && postponedSlots.get(slot)) {
+                postponedSlots.clear(slot);
+                dueSeconds = nowSeconds + POSTPONEMENT_SECONDS;
+            } else if (dueSeconds <= nowSeconds) {
                 dueSeconds = visitor.applyAsLong(slot);
             }
             if (dueSeconds == NEVER) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.config.GuarantorConfig;
+import org.signonce.guarantor.feed.SettlementFollower;
 import org.signonce.guarantor.feed.SpendFollower;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
@@ -22,6 +23,8 @@ import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.RoutingTable;
@@ -29,6 +32,7 @@ import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.Signature;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
@@ -51,6 +55,7 @@ public final class VoteService {
     private final LockStore store;
     private final ReplicaSet replicas;
     private final SpendFollower follower;
+    private final SettlementFollower settlements;
     private final ValidationQueue validationQueue;
 
     private final LockAdmission admission;
@@ -97,13 +102,15 @@ public final class VoteService {
             SigningKey operatorKey,
             LockStore store,
             ReplicaSet replicas,
-            SpendFollower follower) {
+            SpendFollower follower,
+            SettlementFollower settlements) {
         this.environment = environment;
         this.parameters = directory.parameters();
         this.operatorKey = operatorKey;
         this.store = store;
         this.replicas = replicas;
         this.follower = follower;
+        this.settlements = settlements;
         this.validationQueue = new ValidationQueue(environment, config, parameters);
 
         this.admission = new LockAdmission(directory, operatorKey.getPublicKey(), store);
@@ -352,24 +359,34 @@ public final class VoteService {
     /** Votes for every remaining candidate, whose records must be durable on all members. */
     private void signAndRespond(PendingRequest pending) {
         List<VoteRefusal> refusals = new ArrayList<>();
-        for (VoteRefusal refusal : pending.refusals()) {
-            if (refusal != null) {
+        List<SpendRecord> voted = new ArrayList<>(pending.spends().size());
+        for (int index = 0; index < pending.refusals().length; index++) {
+            VoteRefusal refusal = pending.refusals()[index];
+            if (refusal == null) {
+                voted.add(pending.spends().get(index));
+            } else {
                 refusals.add(refusal);
                 getRefusalCounter(refusal.code()).increment();
             }
         }
-        List<Hash> spendIds = new ArrayList<>(pending.spends().size());
-        for (SpendRecord spend : pending.spends()) {
-            spendIds.add(spend.spendId());
-        }
-        voteCounter.add((long) spendIds.size() - refusals.size());
+        voteCounter.add(voted.size());
         RoutingTable table = replicas.getRoutingTable();
         boolean callerIsStale =
                 table != null && table.version() > pending.request().routingVersion();
         pending.responder()
-                .respond(VoteResponse.sign(
-                        parameters.networkId(), operatorKey, spendIds, refusals, callerIsStale ? table : null));
+                .respond(new VoteResponse(
+                        refusals, voted.isEmpty() ? null : signTree(voted), callerIsStale ? table : null));
         openRequestCount--;
+    }
+
+    private Signature signTree(List<SpendRecord> leaves) {
+        List<Hash> spendIds = new ArrayList<>(leaves.size());
+        for (SpendRecord spend : leaves) {
+            spendIds.add(spend.spendId());
+        }
+        VoteTree tree = VoteTree.build(parameters.networkId(), spendIds);
+        settlements.addSignedTree(tree.getRoot(), leaves);
+        return SignedRoot.sign(tree, operatorKey).signature();
     }
 
     /** Fails the whole call, which tells the client that a prompt retry is useless. */

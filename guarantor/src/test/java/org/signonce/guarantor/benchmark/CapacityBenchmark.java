@@ -123,7 +123,7 @@ public final class CapacityBenchmark implements AutoCloseable {
         var keys = new KeyRange(
                 PartitionKey.HASH_COUNT * step / ROUND_SECONDS, PartitionKey.HASH_COUNT * (step + 1) / ROUND_SECONDS);
         List<LockKey> dueLocks = new ArrayList<>();
-        environment.runOnLoop(() -> store.getTable().sweep(keys, 0, second, Integer.MAX_VALUE, dueLocks::add));
+        environment.runOnLoop(() -> store.getTable().sweep(keys, 0, second, Integer.MAX_VALUE, _ -> {}, dueLocks::add));
         dueLocks.stream()
                 .map(this::settleLock)
                 .gather(Gatherers.windowFixed(LOCKS_PER_SETTLEMENT))

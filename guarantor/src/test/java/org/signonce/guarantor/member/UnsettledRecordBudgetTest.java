@@ -48,7 +48,7 @@ class UnsettledRecordBudgetTest {
     private void runSweep(long nowSeconds) {
         List<LockKey> dueLocks = new ArrayList<>();
         budget.startSweep();
-        table.sweep(KeyRange.ALL, 0, nowSeconds, Integer.MAX_VALUE, dueLocks::add);
+        table.sweep(KeyRange.ALL, 0, nowSeconds, Integer.MAX_VALUE, _ -> {}, dueLocks::add);
         dueLocks.forEach(lock -> budget.limitRecords(lock, IntervalSet.EMPTY, nowSeconds));
     }
 }

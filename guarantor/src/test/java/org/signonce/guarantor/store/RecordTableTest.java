@@ -55,13 +55,13 @@ class RecordTableTest {
         addRandomSpends(20_000);
 
         for (KeyRange remaining = range; remaining != null; ) {
-            remaining = source.sweep(remaining, 50, 1_000, 100, _ -> {});
+            remaining = source.sweep(remaining, 50, 1_000, 100, _ -> {}, _ -> {});
         }
 
         nextOffsets.keySet().removeIf(key -> range.contains(key.partitionKey()) && getFallbackTimeMillis(key) < 50);
         assertOffsets(source, _ -> true);
         List<LockKey> coalescible = new ArrayList<>();
-        source.sweep(KeyRange.ALL, 0, 1_000, Integer.MAX_VALUE, coalescible::add);
+        source.sweep(KeyRange.ALL, 0, 1_000, Integer.MAX_VALUE, _ -> {}, coalescible::add);
         coalescible.forEach(
                 key -> source.coalesceLock(key, IntervalSet.ofBounds(0, Long.MAX_VALUE), 1_000, LockState.UNLIMITED));
         assertThat(source.findLock(keys.getFirst()).getRecordCount()).isZero();
@@ -79,9 +79,9 @@ class RecordTableTest {
                 newerRecordSeconds);
         List<LockKey> dueLocks = new ArrayList<>();
 
-        source.sweep(KeyRange.ALL, 0, expectedDueSeconds - 1, Integer.MAX_VALUE, dueLocks::add);
+        source.sweep(KeyRange.ALL, 0, expectedDueSeconds - 1, Integer.MAX_VALUE, _ -> {}, dueLocks::add);
         assertThat(dueLocks).isEmpty();
-        source.sweep(KeyRange.ALL, 0, expectedDueSeconds, Integer.MAX_VALUE, dueLocks::add);
+        source.sweep(KeyRange.ALL, 0, expectedDueSeconds, Integer.MAX_VALUE, _ -> {}, dueLocks::add);
         assertThat(dueLocks).containsExactly(key);
     }
 
@@ -147,7 +147,7 @@ class RecordTableTest {
             target.removeRange(KeyRange.ALL);
             copyPass(KeyRange.ALL, 0, () -> {});
             assertOffsets(target, _ -> true);
-            target.sweep(KeyRange.ALL, 1_000, 0, Integer.MAX_VALUE, _ -> {});
+            target.sweep(KeyRange.ALL, 1_000, 0, Integer.MAX_VALUE, _ -> {}, _ -> {});
             copyPass(KeyRange.ALL, 0, () -> {});
         }
 

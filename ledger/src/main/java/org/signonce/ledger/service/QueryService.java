@@ -52,6 +52,12 @@ public final class QueryService {
     /** Bounds the responses of about 1 MB that are being assembled from the log. */
     private static final int MAX_LOG_READS = 32;
 
+    /**
+     * After an outage, every operator asks about every lock whose certificate is still in an outbox. Without this limit, that would
+     * take half of the event loop from the backlog, whose receipts make the lookups unnecessary.
+     */
+    static final int MAX_LOCK_LOOKUPS_PER_SECOND = 200_000;
+
     /** Computes an answer from the current state and passes it to {@code reply}, now or later. */
     @FunctionalInterface
     private interface AsyncQuery<Q, R> {
@@ -75,6 +81,8 @@ public final class QueryService {
     private final LongPolls evidencePolls;
 
     private final Counter overloadCounter;
+    private long lookupSecond;
+    private int lookupCount;
 
     public QueryService(Environment environment, Partition partition, SubmissionQueue submissions) {
         this.environment = environment;
@@ -155,7 +163,14 @@ public final class QueryService {
                                 spends,
                                 statuses,
                                 partition.getSetup().ledgerKey())));
-        serve(LedgerMethods.GET_SPENT_RANGES, locks -> queryLocks(locks, PartitionView::getSpentRanges));
+        serve(
+                LedgerMethods.GET_SPENT_RANGES,
+                locks -> admitLockLookups(locks.size())
+                        ? queryLocks(locks, PartitionView::getSpentRanges)
+                        : new CallResult.Failure<>(
+                                ErrorCode.OVERLOADED,
+                                "the partition answers %d lock lookups a second"
+                                        .formatted(MAX_LOCK_LOOKUPS_PER_SECOND)));
         serve(
                 LedgerMethods.GET_CLOSED_LOCK_NUMBERS,
                 locks -> queryLocks(locks, (view, lock) -> view.getLocks().getClosedLockNumbers(lock)));
@@ -328,6 +343,13 @@ public final class QueryService {
                                                                 .spend())
                                                 : SpendVerdict.INVALID_SIGNATURE)),
                         reply));
+    }
+
+    private boolean admitLockLookups(int lockCount) {
+        long second = Math.floorDiv(environment.getMonotonicMillis(), 1000);
+        lookupCount = lockCount + (second == lookupSecond ? Math.min(lookupCount, MAX_LOCK_LOOKUPS_PER_SECOND) : 0);
+        lookupSecond = second;
+        return lookupCount <= MAX_LOCK_LOOKUPS_PER_SECOND;
     }
 
     private <R> CallResult<List<R>> queryLocks(

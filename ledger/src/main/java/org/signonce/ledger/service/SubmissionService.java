@@ -78,6 +78,7 @@ public final class SubmissionService {
     private final Environment environment;
     private final Partition partition;
     private final SubmissionQueue queue;
+    private final SettlementFeedService settlementFeed;
     private final DiskSpace diskSpace;
     private final OperationAdmission admission;
     private final SubmissionVerifier verifier;
@@ -102,6 +103,7 @@ public final class SubmissionService {
             Environment environment,
             Partition partition,
             SubmissionQueue queue,
+            SettlementFeedService settlementFeed,
             DiskSpace diskSpace,
             long maxMerchantAccounts) {
         admission = new OperationAdmission(environment, partition, diskSpace, maxMerchantAccounts);
@@ -109,6 +111,7 @@ public final class SubmissionService {
         this.environment = environment;
         this.partition = partition;
         this.queue = queue;
+        this.settlementFeed = settlementFeed;
         lastGroupNanos = environment.getMonotonicNanos();
         verifier = new SubmissionVerifier(
                 partition.getSetup().routing(), partition.getSetup().partition());
@@ -368,6 +371,7 @@ public final class SubmissionService {
                         forwarder.forward(verified.certificates(), applied);
                     }
                     sendReceipt(submission, submissionHash, decisions);
+                    settlementFeed.addCertificates(verified.certificates(), applied);
                 }
                 case CallResult.Failure<List<Decision>> failure -> {
                     submission.release().run();

@@ -165,6 +165,21 @@ final class LockTable {
         return row != RowIndex.NO_ROW && hasNamedCommittee(getEntry(row), lock) ? getSpentCoins(row) : null;
     }
 
+    /** See {@link PartitionView#getSpentPrefixEnd}. */
+    long getSpentPrefixEnd(Hash lockId) {
+        int row = findRow(lockId);
+        if (row == RowIndex.NO_ROW) {
+            return Long.MAX_VALUE;
+        }
+        if (states.get(row, SPENT_PREFIX) != FRAGMENTED) {
+            return states.get(row, SPENT_PREFIX);
+        }
+        SpentCoins coins = fragmentedCoins.get(row);
+        return coins.isExact() && coins.ranges().getStart(0) == 0
+                ? coins.ranges().getEnd(0)
+                : 0;
+    }
+
     /** Access control checks only the committee that {@code lock} names. */
     private static boolean hasNamedCommittee(LockEntry entry, LockReference lock) {
         return entry.terms().committeeId() == PartitionKey.getCommitteeId(lock.partitionKey());

@@ -28,6 +28,7 @@ import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.api.ledger.SpendVerdict;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** Read access to a partition's state. It includes commands that are not yet committed, so answers must wait for them. */
@@ -194,6 +195,11 @@ public final class PartitionView {
             return IntervalSet.ofBounds(0, Long.MAX_VALUE);
         }
         return coins.isExact() ? coins.ranges() : IntervalSet.EMPTY;
+    }
+
+    /** Returns an offset below which all coins of a lock are consumed, which is {@link Long#MAX_VALUE} unless it is live. */
+    public long getSpentPrefixEnd(Hash lockId) {
+        return data.locks().getSpentPrefixEnd(lockId);
     }
 
     public SpendStatus getSpendStatus(Spend spend) {

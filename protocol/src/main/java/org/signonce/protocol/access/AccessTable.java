@@ -34,6 +34,8 @@ import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.api.ledger.SettlementFeedMethods;
+import org.signonce.protocol.api.ledger.SettlementFeedQuery;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
 import org.signonce.protocol.api.ledger.TransferQuery;
@@ -71,6 +73,8 @@ public final class AccessTable {
             "operator of a committee with 2k-n below 3",
             (principal, _) -> principal.listCommittees().stream().anyMatch(SpendFeedMethods::isFollowed));
     private static final Audience<SpendFeedQuery> NAMED_OPERATOR = new Audience<>(
+            "its operator", (principal, query) -> query.operator().equals(principal.findOperatorKey()));
+    private static final Audience<SettlementFeedQuery> SETTLING_OPERATOR = new Audience<>(
             "its operator", (principal, query) -> query.operator().equals(principal.findOperatorKey()));
     private static final Audience<OperatorAnnouncement> ADMINISTRATOR = new Audience<>(
             "its administrator",
@@ -172,6 +176,7 @@ public final class AccessTable {
                     restrict(LedgerMethods.GET_EARLY_REVERSALS, List.of(ACQUIRER, AUDITOR)),
                     restrict(LedgerMethods.GET_CLOSED_LOCK_NUMBERS, List.of(LOCK_OPERATOR, AUDITOR)),
                     restrict(SpendFeedMethods.READ_SPEND_FEED, List.of(NAMED_OPERATOR, AUDITOR)),
+                    restrict(SettlementFeedMethods.READ_SETTLEMENT_FEED, List.of(SETTLING_OPERATOR, AUDITOR)),
                     define(AccessMethods.GET_ACCESS_POLICY, Kind.OPEN, ANYONE),
                     define(AccessMethods.SET_ACCESS_POLICY, Kind.PRIVILEGED, ISSUER),
                     define(RelayMethods.SUBMIT_CERTIFICATES, Kind.PRIVILEGED, ACQUIRER),

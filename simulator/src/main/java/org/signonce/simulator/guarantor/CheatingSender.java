@@ -2,6 +2,7 @@ package org.signonce.simulator.guarantor;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.ledger.TreeReceipt;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.Environment;
 
@@ -68,6 +70,10 @@ final class CheatingSender {
                 if (isMarked && outcomes.getFirst() instanceof VoteOutcome.Voted) {
                     throw operator.getSimulation()
                             .createFailure(GuarantorScenario.FORBIDDEN_VOTE + ": " + payment.id(), null);
+                }
+                // Like the ledger's false answers to lookups, this must never lead to a second signature.
+                if (outcomes.getFirst() instanceof VoteOutcome.Voted voted) {
+                    operator.addReceipt(TreeReceipt.of(voted.vote().root().tree(), BitSet.valueOf(new long[] {1})));
                 }
             });
             return;
@@ -140,7 +146,11 @@ final class CheatingSender {
     void closeLock() {
         int owner = random.nextBoolean() ? 0 : random.nextInt(OWNER_COUNT);
         List<PaymentFactory.OwnedLock> locks = locksByOwner.get(owner);
-        operator.closeLock(locks.getFirst());
+        if (closedLocks.size() % 2 == 0) {
+            operator.announceClosedLock(locks.getFirst());
+        } else {
+            operator.closeLock(locks.getFirst());
+        }
         closedLocks.add(locks.getFirst());
         var successor = payments.createLock(locks.getFirst().ownerKey(), operator.getLedgerHeight(), 3_600_000);
         locksById.put(successor.id(), successor);

@@ -26,14 +26,18 @@ import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
+import org.signonce.protocol.api.ledger.ClosedLock;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.SettledRange;
+import org.signonce.protocol.api.ledger.SettlementFeedMethods;
+import org.signonce.protocol.api.ledger.SettlementFeedPage;
 import org.signonce.protocol.api.ledger.SpendFeedCursor;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedPage;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
+import org.signonce.protocol.api.ledger.TreeReceipt;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
@@ -92,6 +96,7 @@ public final class SimulatedOperator {
     private final Map<Long, List<Long>> closedNumbersByIdWord = new HashMap<>();
 
     private List<Long> laneBoundaries = List.of();
+    private final List<SettlementFeedPage> settlementPages = new ArrayList<>();
     private int feedPageRanges = 8;
     private final Map<Long, IntervalSet> spentRangesByIdWord = new HashMap<>();
     private long falselySpentEnd = Long.MAX_VALUE;
@@ -275,6 +280,23 @@ public final class SimulatedOperator {
                 lock.id().word0(), List.of(lock.provenLock().proof().getLockNumber()));
     }
 
+    /** Adds {@code receipt} to the ledger's settlement feed, whether or not it is true. */
+    public void addReceipt(TreeReceipt receipt) {
+        settlementPages.add(new SettlementFeedPage(List.of(receipt), List.of(), settlementPages.size() + 1L, true));
+    }
+
+    /** Like {@link #closeLock}, and lists the lock in the settlement feed. */
+    public void announceClosedLock(PaymentFactory.OwnedLock lock) {
+        closeLock(lock);
+        var reference = new LockReference(
+                PartitionKey.compute(
+                        simulation.getNetworkId(), 0, lock.ownerKey().getPublicKey()),
+                lock.id().word0(),
+                lock.id().word1());
+        var closed = new ClosedLock(reference, List.of(lock.provenLock().proof().getLockNumber()));
+        settlementPages.add(new SettlementFeedPage(List.of(), List.of(closed), settlementPages.size() + 1L, true));
+    }
+
     public void setSpentRanges(Hash lockId, IntervalSet spentRanges) {
         spentRangesByIdWord.put(lockId.word0(), spentRanges);
     }
@@ -309,6 +331,12 @@ public final class SimulatedOperator {
                 (_, nonce, responder) -> responder.respond(payments.signTime(nonce, getLedgerHeight())));
         network.register(
                 SpendFeedMethods.READ_SPEND_FEED, (_, query, responder) -> responder.respond(readSpendFeed(query)));
+        network.register(
+                SettlementFeedMethods.READ_SETTLEMENT_FEED,
+                (_, query, responder) -> responder.respond(
+                        query.cursor() < settlementPages.size()
+                                ? settlementPages.get((int) query.cursor())
+                                : new SettlementFeedPage(List.of(), List.of(), query.cursor(), false)));
         // This false answer makes the nodes forget as much as they can, which must never lead to a second signature.
         network.register(LedgerMethods.GET_SPENT_RANGES, (_, locks, responder) -> {
             if (locks.stream().anyMatch(lock -> PartitionKey.getCommitteeId(lock.partitionKey()) != 0)) {

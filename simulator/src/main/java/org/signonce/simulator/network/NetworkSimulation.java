@@ -45,6 +45,7 @@ public final class NetworkSimulation {
         votes = new VoteMonitor(testbed);
         receipts = new ReceiptMonitor(testbed, votes);
         new VoidedSpendMonitor(testbed, receipts).start();
+        new TreeReceiptMonitor(testbed).start();
         acceptances = new AcceptanceMonitor(testbed, votes, receipts);
         shoppers = List.of(
                 new Shopper(testbed, 0, Shopper.Usage.RESTORED),

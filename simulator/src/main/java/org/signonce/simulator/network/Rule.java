@@ -8,6 +8,8 @@ enum Rule {
     COMMITTEE_POLICY,
     /** Where 2k - n is below 3, coins get no honest vote and no acceptance from 5 s after their certificate's receipt. */
     SETTLED_COINS,
+    /** The settlement feed lets guarantors forget only coins that a certificate, a release or a reclaim has consumed. */
+    TREE_RECEIPTS,
     /** A payment cannot be moved inside its reversal window. */
     RESERVE,
     /** A refund, and a reversal inside the window, never become a debt. */

@@ -3,6 +3,7 @@ package org.signonce.simulator.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,9 +43,12 @@ import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.ReturnMethods;
+import org.signonce.protocol.api.ledger.SettlementFeedMethods;
+import org.signonce.protocol.api.ledger.SettlementFeedPage;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.api.ledger.TreeReceipt;
 import org.signonce.protocol.api.ledger.VoidedSpendPage;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.ByteReader;
@@ -105,6 +109,7 @@ class RuleMutationTest {
             case PAID_IN_FULL -> new Mutant(HONEST, testbed -> withholdLockPayments(testbed, Outcome.SETTLED));
             case COMMITTEE_POLICY -> new Mutant(HONEST, RuleMutationTest::ignorePolicyChanges);
             case SETTLED_COINS -> new Mutant(EQUIVOCATING, RuleMutationTest::dropSpendFeed);
+            case TREE_RECEIPTS -> new Mutant(HONEST, RuleMutationTest::ignoreGapsInReceipts);
             case RESERVE -> new Mutant(HONEST, RuleMutationTest::approveUncoveredTransfers);
             case FUNDED_REFUND -> new Mutant(HONEST, RuleMutationTest::acknowledgeUncoveredRefunds);
             case ONE_ACQUIRER -> new Mutant(HONEST, RuleMutationTest::approveSecondAcquirer);
@@ -177,6 +182,24 @@ class RuleMutationTest {
 
     private static void dropSpendFeed(Testbed testbed) {
         testbed.simulation.getNetwork().dropMessages(message -> message.hasMethod(SpendFeedMethods.READ_SPEND_FEED));
+    }
+
+    /** The feed names each settled certificate, also if lower coins of its lock belong to a failed tap. */
+    private static void ignoreGapsInReceipts(Testbed testbed) {
+        List<TreeReceipt> receipts = new ArrayList<>();
+        testbed.simulation
+                .getNetwork()
+                .addObserver(message -> message.findResponse(LedgerMethods.SUBMIT_CERTIFICATES)
+                        .ifPresent(_ -> CertificateBundle.CODEC
+                                .decode(testbed.networkId, message.decodeRequest(LedgerMethods.SUBMIT_CERTIFICATES))
+                                .certificates()
+                                .forEach(certificate -> certificate.forEachLeaf((tree, leafIndex) -> receipts.add(
+                                        TreeReceipt.of(tree, BitSet.valueOf(new long[] {1L << leafIndex})))))));
+        rewriteResponses(testbed, SettlementFeedMethods.READ_SETTLEMENT_FEED, page -> {
+            var rewritten = new SettlementFeedPage(List.copyOf(receipts), page.closedLocks(), page.cursor(), false);
+            receipts.clear();
+            return rewritten;
+        });
     }
 
     private static void acknowledgeUncoveredRefunds(Testbed testbed) {
