@@ -20,7 +20,7 @@ public final class LaneRouter {
     /** Members whose round trips differ by less are equally near. */
     private static final long ROUND_TRIP_TOLERANCE_MILLIS = 5;
 
-    /** A member's state lapses after this time without a reply. By then {@link PaymentIdHomes#isRunning} shows a lasting failure. */
+    /** A member's state lapses after this time without a reply. {@link PaymentIdHomes#isRunning} shows a lasting failure. */
     private static final long STATE_VALIDITY_MILLIS = 2_000;
 
     private final Environment environment;

@@ -37,7 +37,7 @@ import org.signonce.runtime.rpc.Endpoint;
  */
 public final class PaymentForwarder {
     /** The least time between two calls to one member. */
-    private static final long BATCH_INTERVAL_MILLIS = 5;
+    private static final long BATCH_INTERVAL_MILLIS = 4;
 
     /** A member with an open call is probed once it has answered none for this time, and is silent after as long again. */
     private static final long PROBE_DELAY_MILLIS = 50;

@@ -100,6 +100,13 @@ final class GatewayMonitor {
                 .reduce(groups.getGroupCount(), Math::min);
     }
 
+    /** All other groups together get as many polls as two would. */
+    private Duration getPollInterval(Endpoint endpoint) {
+        return groups.getGroupCount() <= 3 || groups.getMembership().members().contains(endpoint)
+                ? POLL_INTERVAL
+                : POLL_INTERVAL.multipliedBy(groups.getGroupCount() - 1L).dividedBy(2);
+    }
+
     private void pollPeriodically(Endpoint endpoint, Gateway gateway) {
         long startMillis = environment.getMonotonicMillis();
         environment.getNetwork().call(endpoint, HomeMethods.GET_STATUS, Empty.INSTANCE, CALL_TIMEOUT, result -> {
@@ -115,7 +122,7 @@ final class GatewayMonitor {
             }
             boolean isSteady = store.getLayout() == groups.getGroupCount() && isReady(endpoint);
             environment.schedule(
-                    isSteady ? POLL_INTERVAL : SHORT_POLL_INTERVAL, () -> pollPeriodically(endpoint, gateway));
+                    isSteady ? getPollInterval(endpoint) : SHORT_POLL_INTERVAL, () -> pollPeriodically(endpoint, gateway));
         });
     }
 }

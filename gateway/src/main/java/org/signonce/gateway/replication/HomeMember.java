@@ -32,6 +32,7 @@ final class HomeMember {
     private final PaymentIdStore store;
     private final HomeReplica replica;
     private final PeerTransport transport;
+    private final DecisionBatcher batcher;
     private boolean isDecidingSeal;
 
     HomeMember(
@@ -47,6 +48,7 @@ final class HomeMember {
         this.store = store;
         this.replica = replica;
         this.transport = transport;
+        this.batcher = new DecisionBatcher(environment, this::startRound);
     }
 
     void start() {
@@ -64,6 +66,10 @@ final class HomeMember {
 
     /** Runs {@code callback} once, possibly inside this call. */
     void decideEntries(DecisionRequest request, Consumer<CallResult<DecisionReply>> callback) {
+        batcher.decideEntries(request, callback);
+    }
+
+    private void startRound(DecisionRequest request, Consumer<CallResult<DecisionReply>> callback) {
         if (request.groupIndex() != groupIndex) {
             callback.accept(new CallResult.Failure<>(
                     ErrorCode.FAILED_PRECONDITION,
