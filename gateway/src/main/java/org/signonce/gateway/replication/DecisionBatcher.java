@@ -90,7 +90,8 @@ final class DecisionBatcher {
         }
         int offset = 0;
         for (Waiter waiter : joined) {
-            PaymentIdEntries part = PaymentIdEntries.allocate(waiter.request.entries().getCount());
+            PaymentIdEntries part =
+                    PaymentIdEntries.allocate(waiter.request.entries().getCount());
             copyEntries(reply.entries(), offset, part, 0, part.getCount());
             offset += part.getCount();
             waiter.callback.accept(new CallResult.Success<>(new DecisionReply(reply.seal(), part)));

@@ -122,7 +122,8 @@ final class GatewayMonitor {
             }
             boolean isSteady = store.getLayout() == groups.getGroupCount() && isReady(endpoint);
             environment.schedule(
-                    isSteady ? getPollInterval(endpoint) : SHORT_POLL_INTERVAL, () -> pollPeriodically(endpoint, gateway));
+                    isSteady ? getPollInterval(endpoint) : SHORT_POLL_INTERVAL,
+                    () -> pollPeriodically(endpoint, gateway));
         });
     }
 }

@@ -37,8 +37,7 @@ class DecisionBatcherTest {
         for (int count = 0; count < REQUEST_COUNT; count++) {
             DecisionRequest request = drawRequest(random);
             batcher.decideEntries(
-                    request,
-                    result -> matches.add(encodeResult(result).equals(encodeResult(decideEntries(request)))));
+                    request, result -> matches.add(encodeResult(result).equals(encodeResult(decideEntries(request)))));
             simulation.runFor(Duration.ofNanos(random.nextLong(1_000_000)));
         }
         simulation.runFor(Duration.ofMillis(10));

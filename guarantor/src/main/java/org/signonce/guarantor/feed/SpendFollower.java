@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
 import org.signonce.guarantor.store.RecordTable;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
@@ -100,6 +102,14 @@ public final class SpendFollower {
 
     private void startFollowers(ShardPrimary primary) {
         followersByPrimary.keySet().removeIf(ShardPrimary::isSealed);
+        KeyRange keys = primary.getConfiguration().range();
+        // Every shard would otherwise poll every partition. Only the last shard has the keys of committees that are
+        // registered later.
+        if (IntStream.rangeClosed(
+                        PartitionKey.getCommitteeId(keys.start()), PartitionKey.getCommitteeId(keys.end() - 1))
+                .allMatch(unfollowedCommitteeIds::contains)) {
+            return;
+        }
         List<PartitionFollower> followers = IntStream.range(
                         0, context.directory().ledgerPartitions().size())
                 .mapToObj(partition -> new PartitionFollower(context, primary, partition))
