@@ -392,7 +392,7 @@ components:
       description: >-
         The milliseconds that an admitted payment spent in each stage at the gateway, such as
         `arrival;dur=0.2, batch_wait;dur=3.1, validation;dur=0.9, quorum;dur=24.0, payment_id;dur=0.0, outbox;dur=11.5`.
-        For a batch, they are those of the payment that ended last.
+        For a batch, they are those of the payment that ended last. It is absent if another gateway served the payment.
       schema: {type: string}
     AdmitPercent:
       description: Answers a submission in an overload, with the share of its taps that the terminal should take for 2 s.

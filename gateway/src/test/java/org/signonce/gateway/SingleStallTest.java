@@ -25,8 +25,8 @@ class SingleStallTest {
     private static final int RATE_PER_SECOND = 300;
     private static final int STALL_SECONDS = 3;
 
-    private final GatewayFixture fixture = new GatewayFixture(Long.getLong("signonce.testSeed", 1), Map.of());
-    private final Simulation simulation = fixture.simulation;
+    private GatewayFixture fixture;
+    private Simulation simulation;
 
     enum Stall {
         NONE,
@@ -49,6 +49,18 @@ class SingleStallTest {
     @ParameterizedTest
     @EnumSource
     void stallFailsNoTap(Stall stall) {
+        assertNoTapFails(stall, 1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"GATEWAY_PAUSE", "GATEWAY_KILL", "GATEWAY_DISK_OF_400_MILLIS"})
+    void stallOfOneLanesGatewayFailsNoTap(Stall stall) {
+        assertNoTapFails(stall, 3);
+    }
+
+    private void assertNoTapFails(Stall stall, int groupCount) {
+        fixture = new GatewayFixture(Long.getLong("signonce.testSeed", 1), Map.of(), groupCount);
+        simulation = fixture.simulation;
         RandomGenerator random = simulation.getRandom();
         for (ScriptedGuarantor guarantor : fixture.guarantors) {
             guarantor.randomDelay = () -> Duration.ofNanos((long) (1e6 * (10 + 5 * random.nextExponential())));

@@ -117,6 +117,13 @@ class HttpConnectionTest {
     }
 
     @Test
+    void errorResponseHasARequestId() throws Exception {
+        sendRequest(404, 100);
+
+        assertThat(readHead()).containsPattern("request-id: [0-9a-f]{16}");
+    }
+
+    @Test
     void streamWaitsForASlowReader() throws Exception {
         beginReport();
         clockOffsetMillis.set(Duration.ofHours(1).toMillis());
