@@ -6,6 +6,7 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -55,7 +56,9 @@ final class PacedIoHandler implements IoHandler {
     /** For threads that pass the requests of thousands of clients to {@code consumer}. */
     static IoHandlerFactory createServerFactory(EventLoop consumer) {
         return createFactory(
-                () -> SERVER_INTERVAL_NANOS - (Instant.now().getNano() + LEAD_NANOS) % SERVER_INTERVAL_NANOS, consumer);
+                () -> SERVER_INTERVAL_NANOS
+                        - (Instant.now().getLong(ChronoField.NANO_OF_SECOND) + LEAD_NANOS) % SERVER_INTERVAL_NANOS,
+                consumer);
     }
 
     /** For threads that pass the messages of other nodes to {@code consumer}, and read them at once. */
