@@ -5,6 +5,7 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.signonce.cluster.Directories;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
@@ -30,8 +31,16 @@ public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final String DIRECTORY_NAME = "warm-up";
 
-    /** Enough for the code of a payment, and most of that of a batch, to reach the optimizing compiler. */
-    private static final int PAYMENT_COUNT = 32_000;
+    /** Enough for the code of a payment to reach the optimizing compiler. That of a batch only needs the first compiler. */
+    private static final int PAYMENT_COUNT = 16_000;
+
+    /** Large rounds share the cost of messages and commits. Small ones keep the compiler from assuming large batches. */
+    private static final List<Integer> ROUND_SIZES = List.of(64, 1, 128, 16, 96, 3, 160);
+
+    /** Between rounds while the compiler works off its queue. They rerun code that a new class or branch has invalidated. */
+    private static final long ROUND_INTERVAL_MILLIS = 100;
+
+    private static final int MAX_PACED_ROUND_SIZE = 16;
 
     private static final long READY_POLL_INTERVAL_MILLIS = 50;
 
@@ -83,9 +92,15 @@ public final class WarmUp {
                 Thread.sleep(READY_POLL_INTERVAL_MILLIS);
             }
             int paymentCount = 0;
+            int roundIndex = 0;
             var compiler = new CompilerActivity();
             while ((compiler.isBusy() || paymentCount < minPaymentCount) && System.nanoTime() - deadlineNanos < 0) {
-                paymentCount += isGateway ? traffic.submitTaps() : traffic.requestVotes();
+                int roundSize = ROUND_SIZES.get(roundIndex++ % ROUND_SIZES.size());
+                if (paymentCount >= minPaymentCount) {
+                    Thread.sleep(ROUND_INTERVAL_MILLIS);
+                    roundSize = Math.min(roundSize, MAX_PACED_ROUND_SIZE);
+                }
+                paymentCount += isGateway ? traffic.submitTaps(roundSize) : traffic.requestVotes(roundSize);
             }
             return paymentCount;
         } finally {
@@ -93,10 +108,9 @@ public final class WarmUp {
         }
     }
 
-    /** The JVM drops a queued compilation once its method is no longer called, so the traffic must outlast the queue. */
     private static final class CompilerActivity {
         private static final long SAMPLE_MILLIS = 1_500;
-        private static final double IDLE_SHARE = 0.25;
+        private static final double IDLE_SHARE = 0.4;
 
         private final CompilationMXBean compilation = ManagementFactory.getCompilationMXBean();
         private long sampleStartNanos = System.nanoTime();

@@ -47,11 +47,10 @@ import org.signonce.runtime.tls.Pem;
 final class WarmUpTraffic {
     private static final int TIMEOUT_MILLIS = 2_000;
     private static final Duration TIMEOUT = Duration.ofMillis(TIMEOUT_MILLIS);
-    private static final int PAYMENTS_PER_ROUND = 16;
     private static final int ROUNDS_PER_LARGE_BATCH = 64;
 
     /** Each round has one tap over HTTP. Every so many rounds, a tap fails and is reversed, and a terminal reconnects. */
-    private static final int ROUNDS_PER_FAILURE = 4;
+    private static final int ROUNDS_PER_FAILURE = 2;
 
     private final WarmUpNetwork network;
     private final ProductionEnvironment environment;
@@ -100,8 +99,8 @@ final class WarmUpTraffic {
     }
 
     /** Asks the first operator for one batch of votes, and returns how many it gave. */
-    int requestVotes() {
-        int paymentCount = ++roundCount % ROUNDS_PER_LARGE_BATCH == 0 ? VoteRequest.MAX_PAYMENTS : PAYMENTS_PER_ROUND;
+    int requestVotes(int roundSize) {
+        int paymentCount = ++roundCount % ROUNDS_PER_LARGE_BATCH == 0 ? VoteRequest.MAX_PAYMENTS : roundSize;
         return environment.<Integer>await(callback -> {
             var round = new Round(paymentCount, callback);
             guarantors.requestVotes(
@@ -115,7 +114,7 @@ final class WarmUpTraffic {
     }
 
     /** Sends taps to every gateway, one per request, and returns how many were accepted. */
-    int submitTaps() {
+    int submitTaps(int roundSize) {
         List<NodeSpec> nodes = network.getDeployment().listNodes(Role.GATEWAY);
         nodes.forEach(node -> httpChannels.computeIfAbsent(node, this::connectHttp));
         boolean hasFailure = ++roundCount % ROUNDS_PER_FAILURE == 0;
@@ -124,7 +123,7 @@ final class WarmUpTraffic {
             environment.runOnLoop(() -> postTap(channel, 1, "close"));
         }
         return environment.<Integer>await(callback -> {
-            var round = new Round(nodes.size() * PAYMENTS_PER_ROUND, callback);
+            var round = new Round(nodes.size() * roundSize, callback);
             for (NodeSpec node : nodes) {
                 if (hasFailure) {
                     environment.getNetwork().closeIdleConnection(node.toEndpoint());
@@ -138,7 +137,7 @@ final class WarmUpTraffic {
                                     _ -> {});
                 }
                 postTap(Objects.requireNonNull(httpChannels.get(node)), TIMEOUT_MILLIS, "keep-alive");
-                for (int index = 0; index < PAYMENTS_PER_ROUND; index++) {
+                for (int index = 0; index < roundSize; index++) {
                     submitTap(node.toEndpoint(), hasFailure && index == 0 ? 1 : TIMEOUT_MILLIS, round);
                 }
             }
