@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
@@ -25,6 +27,23 @@ class StorageCrashTest {
             Scenario scenario = new Scenario(seed);
             scenario.run();
             assertThat(scenario.acknowledgedPosition).as("seed %d", seed).isPositive();
+        }
+    }
+
+    /** Beyond its first MiB, a log fills new segments with zeros ahead of its commits. */
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 300_000})
+    void shouldKeepEveryAcknowledgedRecordOfALongLog(int segmentBytes) {
+        for (long seed = 0; seed < 40; seed++) {
+            Scenario scenario = new Scenario(seed);
+            scenario.machine.setSegmentBytes(segmentBytes);
+            scenario.appendDurably(new byte[(1 << 20) - 500 + 25 * (int) seed]);
+            scenario.appendDurably(new byte[500]);
+            scenario.appendDurably(new byte[1]);
+            SimulatedDisk disk = scenario.machine.getDisk();
+            assertThat(disk.getFileSize(disk.listFiles().getLast())).isGreaterThanOrEqualTo(1000);
+
+            scenario.run();
         }
     }
 
@@ -49,6 +68,16 @@ class StorageCrashTest {
             machine.setSegmentBytes(1000);
             random = simulation.getRandom();
             machine.boot().getStorage().createLog("log");
+            machine.losePower();
+        }
+
+        private void appendDurably(byte[] payload) {
+            machine.boot(environment -> {
+                RecordLog log = environment.getStorage().openLog("log");
+                appended.put(log.append(payload), payload);
+                log.awaitDurable(() -> acknowledgedPosition = log.getEndPosition());
+            });
+            simulation.runFor(Duration.ofSeconds(1));
             machine.losePower();
         }
 

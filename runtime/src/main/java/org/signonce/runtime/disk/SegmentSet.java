@@ -28,7 +28,7 @@ import org.signonce.runtime.storage.RecordLog.Entry;
  * records.
  *
  * <p>A deleted segment is kept as a spare and overwritten later, because fdatasync of an overwrite needs no file system
- * journal commit.
+ * journal commit. For the same reason a new segment is filled with zeros ahead of small commits. See journal/wake-ups.md.
  */
 final class SegmentSet {
     static final String SEGMENT_SUFFIX = ".log";
@@ -38,6 +38,17 @@ final class SegmentSet {
 
     /** Older segments are opened for each operation, so that a long log does not exhaust the file descriptors. */
     private static final int MAX_OPEN_SEGMENTS = 128;
+
+    /** A shorter log, such as a wallet's, commits too rarely to be worth the space of the zeros. */
+    private static final long MIN_ZERO_FILL_POSITION = 1 << 20;
+
+    /** Zeros double the bytes written. Commits grow when the disk is the limit, and larger ones gain too little for that. */
+    private static final int MAX_ZERO_FILL_GROUP_BYTES = 32 << 10;
+
+    private static final int ZERO_FILL_BYTES = 256 << 10;
+
+    /** A larger write would create large pages in the page cache, whose buffers each later fdatasync has to visit. */
+    private static final byte[] ZEROS = new byte[64 << 10];
 
     private static final int MIN_READ_BUFFER_BYTES = 4 << 10;
     private static final int MAX_READ_BUFFER_BYTES = 1 << 20;
@@ -217,6 +228,9 @@ final class SegmentSet {
         }
         try {
             segment.file().write(segment.toFileOffset(position), groupBuffer.flip());
+            if (position >= MIN_ZERO_FILL_POSITION && groupBytes <= MAX_ZERO_FILL_GROUP_BYTES) {
+                fillWithZeros(segment, position + groupBytes);
+            }
             segment.file().sync();
         } catch (IOException failure) {
             // Recovery would keep the complete records of a commit whose callers were told that it failed.
@@ -226,6 +240,18 @@ final class SegmentSet {
                 failure.addSuppressed(truncationFailure);
             }
             throw failure;
+        }
+    }
+
+    /** Extends the file of {@code segment} if it ends at {@code endPosition}. */
+    private void fillWithZeros(Segment segment, long endPosition) throws IOException {
+        long offset = segment.toFileOffset(endPosition);
+        if (segment.file().getSize() == offset) {
+            long limitOffset = Math.min(offset + ZERO_FILL_BYTES, Segment.HEADER_BYTES + segmentBytes);
+            for (; offset < limitOffset; offset += ZEROS.length) {
+                segment.file().write(offset, ByteBuffer.wrap(ZEROS, 0, (int)
+                        Math.min(ZEROS.length, limitOffset - offset)));
+            }
         }
     }
 
