@@ -61,7 +61,8 @@ import org.signonce.runtime.tls.CertificateAuthority;
  * repair and a mass expiry. It is a program, not a test; journal/ledger-storage.md has the command.
  *
  * <p>Arguments: a new directory, the lock count, certificates per second, seconds, and the percentage of the traffic
- * that comes from one wallet. {@code -DbundleSize=N} sets the certificates per submission, and {@code
+ * that comes from one wallet. {@code -DbundleSize=N} sets the certificates per submission, {@code -Dthreshold=K} and {@code
+ * -DcommitteeSize=N} the committee, and {@code
  * -DsettlementOnly=true} skips the later phases. With {@code -Dages=true}, the only other argument is the lock count of one round,
  * and it compares a round after one earlier round with a round after a hundred.
  */
@@ -72,7 +73,7 @@ public final class LedgerBenchmark {
     private static final int MAX_ACTIVE_LOCKS = 1 << 20;
     private static final int BUNDLE_SIZE = Integer.getInteger("bundleSize", 256);
 
-    private final TestNetwork keys = new TestNetwork(1);
+    private final TestNetwork keys = new TestNetwork(1, Integer.getInteger("threshold", 3), Integer.getInteger("committeeSize", 5));
     private final CertificateAuthority authority = CertificateAuthority.generate("ledger");
     private final List<SigningKey> owners =
             Stream.generate(keys::createKey).limit(OWNER_COUNT).toList();
@@ -160,7 +161,7 @@ public final class LedgerBenchmark {
                                     IntStream.of(fares)
                                             .mapToLong(fare -> 280L * (fare / lockCount))
                                             .toArray())
-                            .encode();
+                            .encode(/* isCompact= */ true);
                 })
                 .toList();
         Phase phase = new Phase();
@@ -286,7 +287,7 @@ public final class LedgerBenchmark {
                         .mapToLong(index -> 280 * offsets[index]++)
                         .toArray();
                 signers.execute(() -> {
-                    byte[] encoded = createBundle(lockIndexes, inputOffsets).encode();
+                    byte[] encoded = createBundle(lockIndexes, inputOffsets).encode(/* isCompact= */ true);
                     long sentNanos = System.nanoTime();
                     clientEnvironment.execute(() -> client.submitBundle(0, encoded, result -> {
                         assertThat(result.getOrThrow().decisions())
@@ -321,7 +322,7 @@ public final class LedgerBenchmark {
         VoteTree tree = VoteTree.build(
                 keys.networkId, spends.stream().map(SignedSpend::id).toList());
         List<SignedRoot> roots = keys.operatorKeys.stream()
-                .limit(3)
+                .limit(keys.committee.threshold())
                 .map(key -> SignedRoot.sign(tree, key))
                 .toList();
         return new CertificateBundle(IntStream.range(0, spends.size())
