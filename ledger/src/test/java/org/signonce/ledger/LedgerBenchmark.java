@@ -73,7 +73,8 @@ public final class LedgerBenchmark {
     private static final int MAX_ACTIVE_LOCKS = 1 << 20;
     private static final int BUNDLE_SIZE = Integer.getInteger("bundleSize", 256);
 
-    private final TestNetwork keys = new TestNetwork(1, Integer.getInteger("threshold", 3), Integer.getInteger("committeeSize", 5));
+    private final TestNetwork keys =
+            new TestNetwork(1, Integer.getInteger("threshold", 3), Integer.getInteger("committeeSize", 5));
     private final CertificateAuthority authority = CertificateAuthority.generate("ledger");
     private final List<SigningKey> owners =
             Stream.generate(keys::createKey).limit(OWNER_COUNT).toList();

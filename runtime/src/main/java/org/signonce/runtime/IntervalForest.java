@@ -28,6 +28,7 @@ public final class IntervalForest {
 
     private static final int CHUNK_NODES = 1024;
     private static final int NONE = 0;
+    private static final long NODE_MASK = 0xffff_ffffL;
 
     /** The {@link #SUBTREE_END} of a node in a list. Its {@link #CHILDREN} is the previous node of the list, or the tree's root. */
     private static final long LISTED = -1;
@@ -59,7 +60,7 @@ public final class IntervalForest {
         long highestEnd = Math.max(head >>> 32, Math.min(end, SATURATED_END));
         if (isAboveAll(head, start)) {
             set(node, SUBTREE_END, LISTED);
-            set(node, CHILDREN, (int) head);
+            set(node, CHILDREN, head & NODE_MASK);
             headsByKey.put(key, highestEnd << 32 | node);
         } else {
             headsByKey.put(key, highestEnd << 32 | insertBelow(buildTree((int) head), link(node, NONE, NONE)));
@@ -72,7 +73,7 @@ public final class IntervalForest {
         long head = headsByKey.get(key);
         if (!isAboveAll(head, start)) {
             int root = buildTree((int) head);
-            headsByKey.put(key, (head & (SATURATED_END << 32)) | root);
+            headsByKey.put(key, (head & ~NODE_MASK) | root);
             visitOverlaps(root, start, end, visitor);
         }
     }

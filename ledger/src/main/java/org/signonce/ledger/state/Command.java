@@ -161,7 +161,7 @@ public sealed interface Command extends Encodable {
             byte[] encodedBundle = compressedBundle == null
                     ? readPayload(reader)
                     : BundleCompression.decompressBundle(compressedBundle);
-            boolean isFromAcquirer = tag == TAG || tag == ACQUIRER_TAG ? tag == ACQUIRER_TAG : reader.readBoolean();
+            boolean isFromAcquirer = (tag == TAG || tag == ACQUIRER_TAG) ? tag == ACQUIRER_TAG : reader.readBoolean();
             List<SignedSpend> spends =
                     CertificateBundle.readSpends(new ByteReader(reader.getNetworkId(), encodedBundle));
             MemberSet[] voters = new MemberSet[spends.size()];
