@@ -25,6 +25,10 @@ final class PaymentIdIndex {
     private final int[][] shards = new int[1 << SHARD_BITS][];
     private final int[] keyCounts = new int[1 << SHARD_BITS];
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchSlots}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchChecksum;
+
     PaymentIdIndex(PaymentIdJournal journal) {
         this.journal = journal;
         Arrays.fill(shards, NO_SLOTS);
@@ -34,6 +38,17 @@ final class PaymentIdIndex {
         int[] slots = shards[getShard(key)];
         int slot = slots[findSlotIndex(slots, key)];
         return slot == 0 ? NOT_FOUND : decodePosition(slot);
+    }
+
+    /** Loads the first slot of each key into the CPU's cache. These loads are independent, so their cache misses overlap. */
+    void prefetchSlots(PaymentIdEntries entries) {
+        int checksum = 0;
+        for (int entry = 0; entry < entries.getCount(); entry++) {
+            long key = entries.getKey(entry);
+            int[] slots = shards[getShard(key)];
+            checksum ^= slots[getFirstIndex(slots, key)];
+        }
+        prefetchChecksum = checksum;
     }
 
     /** The journal must hold {@code key} at {@code position}. */
@@ -72,10 +87,19 @@ final class PaymentIdIndex {
     }
 
     private void resizeShard(int shard, int slotCount) {
+        int[] oldSlots = shards[shard];
         int[] slots = new int[slotCount];
-        for (int slot : shards[shard]) {
+        // A separate pass lets the cache misses of the journal overlap.
+        int[] firstIndexes = new int[oldSlots.length];
+        for (int oldIndex = 0; oldIndex < oldSlots.length; oldIndex++) {
+            if (oldSlots[oldIndex] != 0) {
+                firstIndexes[oldIndex] = getFirstIndex(slots, journal.getKey(decodePosition(oldSlots[oldIndex])));
+            }
+        }
+        for (int oldIndex = 0; oldIndex < oldSlots.length; oldIndex++) {
+            int slot = oldSlots[oldIndex];
             if (slot != 0) {
-                int index = getFirstIndex(slots, journal.getKey(decodePosition(slot)));
+                int index = firstIndexes[oldIndex];
                 while (slots[index] != 0) {
                     index = getNextIndex(slots, index);
                 }

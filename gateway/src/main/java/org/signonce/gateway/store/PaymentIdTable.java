@@ -79,6 +79,7 @@ public final class PaymentIdTable {
      */
     public PaymentIdEntries assignEntries(PaymentIdEntries requested) {
         readClock();
+        index.prefetchSlots(requested);
         PaymentIdEntries assigned = PaymentIdEntries.allocate(requested.getCount());
         for (int entry = 0; entry < requested.getCount(); entry++) {
             long key = requested.getKey(entry);
@@ -105,6 +106,7 @@ public final class PaymentIdTable {
 
     /** Merges entries of another journal that this gateway reads in the background. */
     public void followEntries(PaymentIdEntries entries) {
+        index.prefetchSlots(entries);
         readClock();
         for (int entry = 0; entry < entries.getCount(); entry++) {
             long position = index.findPosition(entries.getKey(entry));
