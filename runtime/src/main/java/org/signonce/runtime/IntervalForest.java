@@ -33,6 +33,9 @@ public final class IntervalForest {
     /** The {@link #SUBTREE_END} of a node in a list. Its {@link #CHILDREN} is the previous node of the list, or the tree's root. */
     private static final long LISTED = -1;
 
+    /** A query for one of the newest intervals, such as a repeated report, leaves the list as it is. */
+    private static final int MAX_LIST_STEPS = 16;
+
     /** Stands for this end and all higher ones. */
     private static final long SATURATED_END = 0xffff_ffffL;
 
@@ -71,10 +74,33 @@ public final class IntervalForest {
     /** Visits the nodes of {@code key} that overlap {@code [start, end)}. Like an insertion, it may change the forest. */
     public void forEachOverlap(long key, long start, long end, IntConsumer visitor) {
         long head = headsByKey.get(key);
-        if (!isAboveAll(head, start)) {
-            int root = buildTree((int) head);
-            headsByKey.put(key, (head & ~NODE_MASK) | root);
-            visitOverlaps(root, start, end, visitor);
+        if (isAboveAll(head, start)) {
+            return;
+        }
+        int node = (int) head;
+        for (int stepCount = 0; stepCount < MAX_LIST_STEPS && isListedAbove(node, start); stepCount++) {
+            node = (int) get(node, CHILDREN);
+        }
+        if (isListedAbove(node, start)) {
+            head = (head & ~NODE_MASK) | buildTree((int) head);
+            headsByKey.put(key, head);
+        }
+        visitList((int) head, start, end, visitor);
+    }
+
+    private boolean isListedAbove(int node, long offset) {
+        return get(node, SUBTREE_END) == LISTED && get(node, END) > offset;
+    }
+
+    /** Visits the overlaps in the list that ends with {@code node}, and in the tree below it. */
+    private void visitList(int node, long start, long end, IntConsumer visitor) {
+        if (get(node, SUBTREE_END) != LISTED) {
+            visitOverlaps(node, start, end, visitor);
+        } else if (get(node, END) > start) {
+            visitList((int) get(node, CHILDREN), start, end, visitor);
+            if (get(node, START) < end) {
+                visitor.accept(node);
+            }
         }
     }
 

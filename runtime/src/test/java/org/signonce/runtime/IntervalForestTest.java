@@ -40,7 +40,12 @@ class IntervalForestTest {
         long[] nextStarts = {0, 0, (1L << 31) - 500, (1L << 32) - 500, (1L << 32) - 2, 1L << 40};
         for (int step = 0; step < 6_000; step++) {
             int key = random.nextInt(nextStarts.length);
-            long start = Math.max(0, nextStarts[key] - (random.nextInt(12) == 0 ? random.nextInt(60) : 0));
+            long start = Math.max(
+                    0,
+                    nextStarts[key]
+                            - (random.nextInt(key % 2 == 0 ? 12 : 60) == 0
+                                    ? random.nextInt(random.nextBoolean() ? 6 : 120)
+                                    : 0));
             long end = start + 1 + random.nextInt(3);
             if (random.nextBoolean()) {
                 List<Integer> found = new ArrayList<>();

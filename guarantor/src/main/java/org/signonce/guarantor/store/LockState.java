@@ -182,6 +182,12 @@ public final class LockState {
         return addRecord(start, end, spendId, timeSeconds, OPEN);
     }
 
+    /** Like {@link #addRecord}, for a record above all ranges. */
+    void appendRecord(long start, long end, Hash spendId, long timeSeconds) {
+        insertRecord(recordCount, start, end, spendId, timeSeconds, OPEN);
+        coveredAmount += end - start;
+    }
+
     private boolean addRecord(long start, long end, Hash spendId, long timeSeconds, long status) {
         int index = findFirstEndingAfter(start);
         if (!overlapsRecord(index, end) && !intervals.overlaps(start, end)) {
@@ -262,16 +268,31 @@ public final class LockState {
      */
     boolean coalesceOldRecords(IntervalSet spentRanges, long nowSeconds, int maxUnsettledCount) {
         int oldCount = countOldRecords(nowSeconds);
-        if (oldCount > 0 && oldCount == recordCount) {
-            long start = Math.min(get(0, START), getIntervalCount() == 0 ? Long.MAX_VALUE : intervals.getStart(0));
-            if (spentRanges.contains(start, getNextOffset())) {
-                setInterval(start, getNextOffset());
-                return true;
-            }
+        if (oldCount > 0 && tryCoalesceLowest(oldCount, spentRanges, nowSeconds)) {
+            return true;
         }
         boolean changed = spentRanges.getIntervalCount() > 0 && coalesceOldest(oldCount, spentRanges, (_, _) -> false);
         int excessCount = countOldRecords(nowSeconds) - maxUnsettledCount;
         return (excessCount > 0 && coalesceOldest(excessCount, spentRanges, (_, _) -> true)) || changed;
+    }
+
+    /** The usual case: the {@code oldCount} old records are the lowest, and they and the intervals lie within one spent range. */
+    private boolean tryCoalesceLowest(int oldCount, IntervalSet spentRanges, long nowSeconds) {
+        for (int index = 0; index < oldCount; index++) {
+            if (get(index, TIME) >= nowSeconds - EXACT_RETENTION_SECONDS) {
+                return false;
+            }
+        }
+        long start = Math.min(get(0, START), getIntervalCount() == 0 ? Long.MAX_VALUE : intervals.getStart(0));
+        long end = Math.max(get(oldCount - 1, END), intervals.getHighestEnd());
+        if (overlapsRecord(oldCount, end) || !spentRanges.contains(start, end)) {
+            return false;
+        }
+        intervals = IntervalSet.ofBounds(start, end);
+        moveRecords(oldCount, 0);
+        updateCoveredAmount();
+        oldestSeconds = getOldestRecordSeconds();
+        return true;
     }
 
     /** See {@link RecordTable#limitOldRecords}. */

@@ -27,13 +27,17 @@ final class LockValue {
             long start = end + reader.readVarint();
             end = start + reader.readVarint();
             long timeSeconds = reader.readVarint();
-            addNewestRecord(state, start, end, Hash.readFrom(reader), timeSeconds);
+            state.appendRecord(start, end, Hash.readFrom(reader), getNewestSeconds(state, timeSeconds));
         }
     }
 
     /** Adds a record that has just arrived, and returns whether {@code state} changed. */
     static boolean addNewestRecord(LockState state, long start, long end, Hash spendId, long timeSeconds) {
-        // A clock that is behind must not make the newest record look like the oldest.
-        return state.addRecord(start, end, spendId, Math.max(timeSeconds, state.getLastRecordSeconds()));
+        return state.addRecord(start, end, spendId, getNewestSeconds(state, timeSeconds));
+    }
+
+    /** A clock that is behind must not make the newest record look like the oldest. */
+    private static long getNewestSeconds(LockState state, long timeSeconds) {
+        return Math.max(timeSeconds, state.getLastRecordSeconds());
     }
 }
