@@ -13,6 +13,8 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.client.receiver.ReceiverOptions;
+import org.signonce.gateway.admission.AdmissionControl;
+import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.lane.LaneRouter;
 import org.signonce.gateway.lane.PaymentForwarder;
@@ -22,7 +24,6 @@ import org.signonce.gateway.migration.CompletionOutboxPeer;
 import org.signonce.gateway.migration.DiscardLog;
 import org.signonce.gateway.migration.FingerprintLogImporter;
 import org.signonce.gateway.migration.MixedGroupTransport;
-import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.RetryResolver;
@@ -36,7 +37,6 @@ import org.signonce.gateway.replication.GroupStateSynchronizer;
 import org.signonce.gateway.replication.PaymentIdHomes;
 import org.signonce.gateway.replication.ReversalAnnouncer;
 import org.signonce.gateway.reversal.ReleaseService;
-import org.signonce.gateway.reversal.ReservedShare;
 import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
@@ -189,8 +189,9 @@ public final class GatewayNode implements Node {
                 homes.getDecider(),
                 recovery,
                 new RetryResolver(environment, ledger, homes.getDecider()));
-        ReservedShare returnShare = new ReservedShare(admission);
-        ReleaseService releases = new ReleaseService(environment, receiver, ledger, admission, returnShare);
+        ReturnBudget returnBudget = new ReturnBudget(
+                environment, config, admission, directory.parameters().batchIntervalMillis());
+        ReleaseService releases = new ReleaseService(environment, receiver, ledger, returnBudget);
         ReversalService reversalService = new ReversalService(
                 environment,
                 new ReversalService.Dependencies(
@@ -199,8 +200,7 @@ public final class GatewayNode implements Node {
                         secrets.reversalKeySource(),
                         ledger,
                         receiver,
-                        admission,
-                        returnShare,
+                        returnBudget,
                         recentReversals,
                         merchants,
                         releases));

@@ -20,9 +20,6 @@ final class TerminalFleet {
     private static final int TERMINAL_COUNT = 300;
     private static final int PAYER_COUNT = 150;
 
-    /** The default is about 50 ms of a real gateway's throughput, and so is this of a simulated one's. */
-    private static final int MIN_PAYMENTS_IN_FLIGHT = 27;
-
     private static final Duration TAP_TIMEOUT = Duration.ofMillis(GatewayFixture.TIMEOUT_MILLIS);
     private static final double RETRY_RATIO = 0.8;
     private static final int MAX_RETRIES = 2;
@@ -40,7 +37,7 @@ final class TerminalFleet {
     @SuppressWarnings("ImmutableEnumChecker")
     enum Bottleneck {
         GATEWAYS(1_600, new CpuCosts(100_000, 400, 20_000), CpuCosts.NONE),
-        GUARANTORS(1_000, new CpuCosts(25_000, 100, 5_000), new CpuCosts(100_000, 3_000, 0));
+        GUARANTORS(1_000, new CpuCosts(25_000, 100, 5_000), new CpuCosts(100_000, 4_000, 0));
 
         final int capacityPerSecond;
         private final CpuCosts gatewayCosts;
@@ -85,9 +82,10 @@ final class TerminalFleet {
         }
     }
 
+    /** Busy guarantors are all asked, so that their capacity does not depend on how evenly gateways choose among them. */
     TerminalFleet(Bottleneck bottleneck, double ignoreAdviceShare) {
         this(
-                new GatewayFixture(1, Map.of("min_payments_in_flight", MIN_PAYMENTS_IN_FLIGHT)),
+                new GatewayFixture(1, Map.of("ask_all_guarantors", bottleneck == Bottleneck.GUARANTORS)),
                 bottleneck.capacityPerSecond,
                 ignoreAdviceShare);
         fixture.gatewayMachines.forEach(machine -> machine.setCpuCosts(bottleneck.gatewayCosts));

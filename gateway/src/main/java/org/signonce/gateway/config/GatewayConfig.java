@@ -9,14 +9,15 @@ import org.signonce.protocol.Committee;
  * The tuning of one gateway. A configuration file overrides keys of {@link #DEFAULTS}.
  *
  * @param maxBatchSize the largest number of payments in one batch
- * @param batchIntervalMicros the time between two batches of one committee; under load it is three times as long
+ * @param batchIntervalMicros the least time between two batches of one committee; it doubles for wide committees and while
+ *     payments queue
  * @param replyLingerMillis how long a decided payment waits for the others of its request
  * @param askAllGuarantors whether every operator is asked at once, not a quorum first. It removes the hedge delay when an
  *     operator stalls, and is off because it costs n / k times the guarantors' work. Turn it on where capacity is ample
  *     and the latency tail matters most. See journal/ask-all-or-hedge.md.
  * @param minHedgeDelayMillis the least wait for the first operators before the others are asked
  * @param maxHedgeDelayMillis the longest such wait, which doubles while the usual latency is near it
- * @param minPaymentsInFlight how many payments a committee may always work on at once, however few it has accepted
+ * @param minPaymentsInFlight how many payments with a whole deadline left a committee may work on at once, however slow it is
  * @param maxPaymentsInFlight the limit on undecided payments of all committees
  * @param deadlineMillis the latency at which a payment is too late; in an overload, accepted payments stay below it
  * @param extraVoteAmount the amount from which {@code extraVotes} applies
@@ -42,8 +43,8 @@ public record GatewayConfig(
         long maxOutboxBytes,
         int minQuorumOverlap,
         List<String> memberSites) {
-    public static final GatewayConfig DEFAULTS = new GatewayConfig(
-            1_024, 10_000, 40, false, 20, 150, 1_024, 16_384, 300, 0, 0, 1_000, 1L << 50, 1, List.of());
+    public static final GatewayConfig DEFAULTS =
+            new GatewayConfig(1_024, 10_000, 40, false, 10, 150, 32, 16_384, 300, 0, 0, 1_000, 1L << 50, 1, List.of());
 
     public GatewayConfig {
         Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionResult;
+import org.signonce.gateway.admission.Permit;
 import org.signonce.gateway.payment.PaymentTimeline.Stage;
 import org.signonce.gateway.replication.PaymentIdDecider;
 import org.signonce.protocol.Certificate;
@@ -85,15 +86,13 @@ final class PaymentAttempt implements CertificateRequest {
     }
 
     final PaymentRequest request;
-    final AdmissionControl.Permit permit;
+    final Permit permit;
+    final long admissionMillis;
     final long deadlineMillis;
     final PaymentTimeline timeline;
 
     /** The operators' refusal, if that has ended the vote. */
     CollectionResult.@Nullable Refused<PaymentAttempt> voteRefusal;
-
-    /** Set by the {@link PaymentQueue} while the attempt counts against its window. */
-    boolean occupiesWindow;
 
     /** The answer of the payment ID's home, or null before it. A spend that pays no merchant needs none. */
     PaymentIdDecider.@Nullable Decision paymentIdDecision;
@@ -111,16 +110,19 @@ final class PaymentAttempt implements CertificateRequest {
 
     PaymentAttempt(
             Environment environment,
-            AdmissionControl.Permit permit,
+            PaymentOrigin origin,
+            PaymentRequest request,
+            Permit permit,
             int extraVotes,
             long deadlineMillis,
             boolean isMerchantKnown) {
-        this.request = permit.request();
+        this.request = request;
+        this.admissionMillis = environment.getMonotonicMillis();
         this.permit = permit;
         this.extraVotes = extraVotes;
         this.deadlineMillis = deadlineMillis;
         this.state = isMerchantKnown ? State.QUEUED : State.CHECKING_MERCHANT;
-        this.timeline = new PaymentTimeline(environment, permit.origin());
+        this.timeline = new PaymentTimeline(environment, origin);
         timeline.beginStage(Stage.BATCH_WAIT);
     }
 

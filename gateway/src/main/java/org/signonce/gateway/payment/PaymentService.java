@@ -2,12 +2,16 @@ package org.signonce.gateway.payment;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.signonce.client.receiver.CollectionPurpose;
 import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
+import org.signonce.gateway.admission.AdmissionControl;
+import org.signonce.gateway.admission.Permit;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.registry.EarlyReversals;
 import org.signonce.gateway.registry.MerchantRegistry;
@@ -63,17 +67,7 @@ public final class PaymentService {
     private final StageRecorder stages;
     private final RecentConflicts conflicts = new RecentConflicts();
     private final AttemptTable attempts = new AttemptTable();
-    private final PaymentQueue.Listener queueListener = new PaymentQueue.Listener() {
-        @Override
-        public void startBatch(PaymentQueue.Batch batch) {
-            collectVotes(new RunningBatch(batch));
-        }
-
-        @Override
-        public void refuseAttempt(PaymentAttempt attempt) {
-            finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED), environment.getMonotonicMillis());
-        }
-    };
+    private final Map<Integer, PaymentQueue> queuesByCommittee = new HashMap<>();
     private boolean isStopping;
 
     public PaymentService(
@@ -198,17 +192,19 @@ public final class PaymentService {
         if (committee instanceof Validation.Refused refused) {
             return refused;
         }
-        AdmissionControl.Permit permit = admission.tryAdmit(request, origin, nowMillis);
-        if (permit == null) {
+        long deadlineMillis = getDeadlineMillis(request, origin.getArrivalMillis());
+        var permit = new Permit(
+                request, origin.connectionId(), origin.followedPercent(), origin.getArrivalMillis(), deadlineMillis);
+        if (!admission.tryAdmit(permit, nowMillis)) {
             return Validation.ofRefusal(RefusalCode.OVERLOADED);
         }
-        long deadlineMillis = getDeadlineMillis(request, origin.getArrivalMillis());
         boolean isMerchantKnown = credential == null || merchants.isRegistered(credential.merchant(), nowMillis);
-        PaymentAttempt attempt = new PaymentAttempt(environment, permit, extraVotes, deadlineMillis, isMerchantKnown);
+        PaymentAttempt attempt =
+                new PaymentAttempt(environment, origin, request, permit, extraVotes, deadlineMillis, isMerchantKnown);
         attempt.tryAddListener(listener);
         attempts.add(attempt);
         if (isMerchantKnown) {
-            admission.queueAttempt(attempt, queueListener);
+            queueAttempt(attempt);
         } else {
             merchants.fetchRegistration(
                     spend.payee().key(),
@@ -236,7 +232,7 @@ public final class PaymentService {
         switch (registration) {
             case REGISTERED -> {
                 attempt.transitionToQueued();
-                admission.queueAttempt(attempt, queueListener);
+                queueAttempt(attempt);
             }
             case UNREGISTERED ->
                 finishAttempt(attempt, PaymentOutcome.ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED), nowMillis);
@@ -244,8 +240,26 @@ public final class PaymentService {
         }
     }
 
-    private void collectVotes(RunningBatch running) {
-        List<PaymentAttempt> admitted = running.batch.attempts;
+    private void queueAttempt(PaymentAttempt attempt) {
+        queuesByCommittee
+                .computeIfAbsent(attempt.getPayment().spend().committeeId(), this::createQueue)
+                .addAttempt(attempt);
+    }
+
+    private PaymentQueue createQueue(int committeeId) {
+        return new PaymentQueue(
+                environment,
+                admission.getLoad(committeeId),
+                Objects.requireNonNull(receiver.getRegistry().findCommittee(committeeId))
+                        .threshold(),
+                config.maxBatchSize(),
+                this::collectVotes,
+                attempt -> finishAttempt(
+                        attempt, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED), environment.getMonotonicMillis()));
+    }
+
+    private void collectVotes(List<PaymentAttempt> admitted) {
+        RunningBatch running = new RunningBatch(admitted);
         metrics.recordBatchSize(admitted.size());
         long nowMillis = environment.getMonotonicMillis();
         long latestDeadlineMillis = nowMillis;
@@ -279,6 +293,9 @@ public final class PaymentService {
         List<PaymentAttempt> finished = new ArrayList<>();
         for (CollectionResult<PaymentAttempt> result : decided) {
             PaymentAttempt attempt = result.request();
+            if (result instanceof CollectionResult.Certified<PaymentAttempt>) {
+                attempt.permit.markCertified();
+            }
             if (attempt.getOutcome() != null || nowMillis >= attempt.deadlineMillis) {
                 finishAttempt(attempt, attempt.getTimeoutOutcome(), nowMillis);
             } else if (attempt.paymentIdDecision == Decision.OTHER_SPEND) {
@@ -303,7 +320,7 @@ public final class PaymentService {
                                 PaymentOutcome.PENDING,
                                 attempt.deadlineMillis,
                                 beginResolving(attempt, nowMillis));
-                        admission.release(attempt.permit, PaymentOutcome.PENDING);
+                        admission.release(attempt.permit, PaymentOutcome.PENDING, nowMillis);
                     }
                     case CollectionResult.Certified<PaymentAttempt> quorum -> {
                         if (tryBeginStoring(attempt, quorum.certificate(), timeCheck, nowMillis)) {
@@ -333,7 +350,7 @@ public final class PaymentService {
             finishAttempt(attempt, PaymentOutcome.ofRefusal(refusal), nowMillis);
             return false;
         }
-        metrics.recordQuorumLatency(nowMillis - attempt.permit.startMillis());
+        metrics.recordQuorumLatency(nowMillis - attempt.admissionMillis);
         attempt.transitionToStoring(certificate);
         return true;
     }
@@ -372,7 +389,7 @@ public final class PaymentService {
             attempt.transitionToFinished(outcome);
             deliverOutcome(attempt, nowMillis);
         }
-        admission.release(attempt.permit, outcome);
+        admission.release(attempt.permit, outcome, nowMillis);
     }
 
     /** Moves {@code attempt} to RESOLVING, and returns the callback for the resolver's outcome. */
@@ -394,7 +411,7 @@ public final class PaymentService {
         metrics.countOutcome(outcome);
         // A home without a majority fails its payments at any load, so they are no reason to take fewer.
         if (attempt.paymentIdDecision != Decision.UNDECIDED) {
-            admission.recordOutcome(attempt.permit, outcome, nowMillis);
+            admission.recordOutcome(attempt.permit, outcome);
         }
         if (outcome.code() == RefusalCode.CONFLICT
                 && attempt.voteRefusal != null
@@ -402,7 +419,7 @@ public final class PaymentService {
             conflicts.addSpend(attempt.request.payment().spend());
         }
         if (outcome.isAccepted()) {
-            metrics.recordAcceptLatency(nowMillis - attempt.permit.startMillis());
+            metrics.recordAcceptLatency(nowMillis - attempt.admissionMillis);
         }
         boolean isDelivered = attempt.notifyListeners();
         stages.recordPayment(attempt.timeline, attempt.getPayment().spend(), outcome);
@@ -420,15 +437,17 @@ public final class PaymentService {
 
     /** Tracks the attempts of one batch to their end, with one timer for all deadlines. */
     private final class RunningBatch {
-        private final PaymentQueue.Batch batch;
+        private final List<PaymentAttempt> batch;
 
         /** The held quorums whose payment IDs were decided in this turn of the event loop. They share one bundle. */
         private final List<CollectionResult<PaymentAttempt>> releasedQuorums = new ArrayList<>();
 
         private Cancellable timer = Cancellable.NONE;
+        private int unfinishedCount;
 
-        RunningBatch(PaymentQueue.Batch batch) {
+        RunningBatch(List<PaymentAttempt> batch) {
             this.batch = batch;
+            this.unfinishedCount = batch.size();
         }
 
         /** Runs after the validation, so that a forged spend takes no payment ID. */
@@ -453,8 +472,8 @@ public final class PaymentService {
         }
 
         void finishAttempts(List<PaymentAttempt> finished) {
-            batch.finishAttempts(finished);
-            if (batch.isFinished()) {
+            unfinishedCount -= finished.size();
+            if (unfinishedCount == 0) {
                 timer.cancel();
             }
         }
@@ -462,7 +481,7 @@ public final class PaymentService {
         void expireAttempts() {
             long nowMillis = environment.getMonotonicMillis();
             long nextDeadlineMillis = Long.MAX_VALUE;
-            for (PaymentAttempt attempt : batch.attempts) {
+            for (PaymentAttempt attempt : batch) {
                 if (attempt.canExpire() && attempt.deadlineMillis <= nowMillis) {
 
                     attempt.transitionToExpired();

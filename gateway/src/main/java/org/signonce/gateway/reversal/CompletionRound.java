@@ -15,6 +15,7 @@ import org.signonce.client.receiver.CertificateRequest;
 import org.signonce.client.receiver.CollectionPurpose;
 import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
+import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
@@ -38,13 +39,12 @@ import org.signonce.runtime.rpc.CallResult;
 final class CompletionRound {
     private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(2);
 
-    /** After this time, a spend that k operators have answered without a quorum is released, although others may still vote. */
+    /** A spend that k operators have answered without a quorum is released this long after the others could have answered too. */
     private static final Duration RELEASE_DELAY = Duration.ofMillis(300);
 
     private final Context context;
     private final Listener listener;
     private final List<RoundRequest> requests = new ArrayList<>();
-    private CompletionWindow.@Nullable Slot slot;
     private int answeredCount;
     private int undecidedCount;
     private long startMillis;
@@ -55,7 +55,7 @@ final class CompletionRound {
             Receiver receiver,
             LedgerClient ledger,
             ReleaseService releases,
-            CompletionWindow window) {}
+            ReturnBudget budget) {}
 
     /** @param reversal null for a spend from the ledger's list, whose marks no caller needs */
     record Item(ReversedSpend reversed, @Nullable Reversal reversal) {
@@ -81,11 +81,13 @@ final class CompletionRound {
     }
 
     void start(List<Item> items) {
+        startMillis = context.environment.getMonotonicMillis();
         List<Spend> spends = items.stream().map(Item::getSpend).toList();
         context.ledger.proveReversals(spends, result -> {
             if (result instanceof CallResult.Success<List<ReversalStatus>>(List<ReversalStatus> statuses)) {
                 fetchLocks(items, statuses);
             } else {
+                context.budget.recordFailedRound();
                 items.forEach(item -> failItem(item, ReturnObstacle.LEDGER));
             }
         });
@@ -136,18 +138,18 @@ final class CompletionRound {
         if (requests.isEmpty()) {
             return;
         }
-        // The calls to the ledger take no slot, because they build no queue at the guarantors.
-        slot = context.window.acquireSlot(requests.getFirst().payment.spend().committeeId(), requests.size());
-        startMillis = context.environment.getMonotonicMillis();
         undecidedCount = requests.size();
         List<ReversalProof> proofs =
                 requests.stream().map(request -> request.proof).distinct().toList();
         context.receiver.collectCertificates(
                 requests, new CollectionPurpose.Completion(proofs), VOTE_TIMEOUT, this::handleResults);
-        context.environment.schedule(RELEASE_DELAY, this::releaseContestedSpends);
     }
 
+    /** In an overload the missing votes are probably only late, and a release costs a message to every operator. */
     private void releaseContestedSpends() {
+        if (context.budget.isCongested()) {
+            return;
+        }
         for (RoundRequest request : requests) {
             if (!request.isDecided && request.needsCertificate && request.hasQuorumOfAnswers) {
                 request.releaseCoins(outcome -> request.needsCertificate &= outcome != ReleaseOutcome.CONSUMED);
@@ -158,7 +160,9 @@ final class CompletionRound {
     private void handleResults(List<CollectionResult<RoundRequest>> decided) {
         undecidedCount -= decided.size();
         if (undecidedCount == 0) {
-            getSlot().release();
+            if (answeredCount == 0) {
+                context.budget.recordFailedRound();
+            }
             listener.onVotesCollected(answeredCount > 0);
         }
         List<CollectionResult.Certified<RoundRequest>> certified = new ArrayList<>();
@@ -223,6 +227,11 @@ final class CompletionRound {
         }
         // The release may outlast the spend's lease, and other spends may wait for this one's result.
         listener.onObstacle(request.item, new ReturnObstacle(ReturnObstacle.Kind.CONTESTED, refused.answeredMembers()));
+        if (isRetryable && !request.hasQuorumOfAnswers) {
+            // A release needs the statements of k operators too.
+            listener.onFinished(request.item, /* isCompleted= */ false);
+            return;
+        }
         request.releaseCoins(outcome -> {
             if (outcome == ReleaseOutcome.CONSUMED) {
                 listener.onFinished(request.item, /* isCompleted= */ true);
@@ -232,10 +241,6 @@ final class CompletionRound {
                 failItem(request.item, ReturnObstacle.HELD);
             }
         });
-    }
-
-    private CompletionWindow.Slot getSlot() {
-        return Objects.requireNonNull(slot, "the round has not asked for votes");
     }
 
     private void failItem(Item item, ReturnObstacle obstacle) {
@@ -280,10 +285,10 @@ final class CompletionRound {
                 item.reversal.recordMarks(nowMillis);
             }
             if (answeredCount++ == 0) {
-                getSlot().recordLatency(nowMillis - startMillis);
-            }
-            if (answeredCount == requests.size()) {
-                getSlot().release();
+                context.budget.recordRound(payment.spend().committeeId(), requests.size(), nowMillis - startMillis);
+                context.environment.schedule(
+                        RELEASE_DELAY.plusMillis(nowMillis - startMillis),
+                        CompletionRound.this::releaseContestedSpends);
             }
         }
     }

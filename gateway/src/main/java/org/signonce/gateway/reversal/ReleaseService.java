@@ -13,7 +13,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.gateway.admission.FairShareLimiter;
-import org.signonce.gateway.payment.AdmissionControl;
+import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.gateway.ReleaseOutcome;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
@@ -28,7 +28,11 @@ import org.signonce.runtime.directory.NetworkDirectory;
  */
 public final class ReleaseService {
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
-    private static final int CONGESTED_ROUND_SIZE = 2;
+
+    /** A round costs a message to every operator, whatever its size, so a congested gateway starts fewer and not smaller ones. */
+    private static final Duration CONGESTED_ROUND_INTERVAL = Duration.ofMillis(800);
+
+    private static final Duration OVERDUE_ROUND_INTERVAL = Duration.ofMillis(200);
 
     /** Each queue's requests that are waiting or in a round. */
     private static final int MAX_OPEN_REQUESTS = 2_048;
@@ -40,8 +44,7 @@ public final class ReleaseService {
     private static final int MAX_STATEMENTS_PER_RANGE = 64;
 
     private final Environment environment;
-    private final AdmissionControl admission;
-    private final ReservedShare share;
+    private final ReturnBudget budget;
     private final ReleaseRound.Context roundContext;
     private final RequestQueue completions = new RequestQueue(/* isForReversals= */ true);
     private final RequestQueue orders = new RequestQueue(/* isForReversals= */ false);
@@ -53,16 +56,10 @@ public final class ReleaseService {
     private record QueuedItem(ReleaseRound.Item item, long deadlineMillis) {}
 
     /** {@code ledger} must make one attempt per call. */
-    public ReleaseService(
-            Environment environment,
-            Receiver receiver,
-            LedgerClient ledger,
-            AdmissionControl admission,
-            ReservedShare share) {
+    public ReleaseService(Environment environment, Receiver receiver, LedgerClient ledger, ReturnBudget budget) {
         NetworkDirectory directory = ledger.getRouting().directory();
         this.environment = environment;
-        this.admission = admission;
-        this.share = share;
+        this.budget = budget;
         this.roundContext = new ReleaseRound.Context(
                 environment,
                 directory.parameters(),
@@ -154,8 +151,7 @@ public final class ReleaseService {
         }
 
         private void startRound() {
-            boolean yields = admission.isCongested() && !(isForReversals && share.isGrowing());
-            int remainingRangeCount = yields ? CONGESTED_ROUND_SIZE : ReleaseRequest.MAX_LIST_SIZE;
+            int remainingRangeCount = ReleaseRequest.MAX_LIST_SIZE;
             List<ReleaseRound.Item> items = new ArrayList<>();
             while (remainingRangeCount > 0 && queue.getSize() > 0) {
                 QueuedItem queued = queue.removeNext();
@@ -169,8 +165,15 @@ public final class ReleaseService {
             isScheduled = !items.isEmpty();
             if (isScheduled) {
                 new ReleaseRound(roundContext).start(items);
-                environment.schedule(ROUND_INTERVAL, this::startRound);
+                environment.schedule(selectInterval(), this::startRound);
             }
+        }
+
+        private Duration selectInterval() {
+            if (budget.isCongested()) {
+                return isForReversals && budget.isOverdue() ? OVERDUE_ROUND_INTERVAL : CONGESTED_ROUND_INTERVAL;
+            }
+            return ROUND_INTERVAL;
         }
     }
 

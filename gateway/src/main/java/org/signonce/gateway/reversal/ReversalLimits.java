@@ -1,7 +1,6 @@
 package org.signonce.gateway.reversal;
 
 import java.time.Duration;
-import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 
 /** The limits of the path that {@link Reversal} describes. See journal/returns-through-any-gateway.md. */
@@ -18,14 +17,11 @@ final class ReversalLimits {
     /** Reversals in memory, at about 400 bytes each. */
     static final int MAX_REVERSALS = 1 << 17;
 
-    /** Spends in one ledger call and in one round of votes. */
+    /** Spends in one round of votes. */
     static final int BATCH_SIZE = LedgerMethods.MAX_PROVEN_SPENDS;
 
-    /** The time between two batches of a ledger partition. It bounds what a backlog takes from payments. */
+    /** The time between two batches of reversals for a ledger partition. */
     static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
-
-    /** The same while {@link AdmissionControl#isRecovering}, when each failed payment causes a retry and a reversal. */
-    static final Duration RECOVERY_BATCH_INTERVAL = Duration.ofMillis(800);
 
     static final int MIN_BATCH_SIZE = 4;
 

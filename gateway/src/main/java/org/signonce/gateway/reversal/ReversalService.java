@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.admission.FairShareLimiter;
-import org.signonce.gateway.payment.AdmissionControl;
+import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.registry.MerchantRegistry;
 import org.signonce.gateway.store.RecentReversals;
@@ -51,8 +51,7 @@ public final class ReversalService {
             Supplier<SigningKey> reversalKey,
             LedgerClient ledger,
             Receiver receiver,
-            AdmissionControl admission,
-            ReservedShare reservedShare,
+            ReturnBudget budget,
             RecentReversals recentReversals,
             MerchantRegistry merchants,
             ReleaseService releases) {}
@@ -61,9 +60,8 @@ public final class ReversalService {
         this.environment = environment;
         this.dependencies = dependencies;
         this.table = new ReversalTable(environment);
-        ReservedShare share = dependencies.reservedShare();
-        this.completer = new SpendCompleter(environment, dependencies, share);
-        this.submitter = new ReversalSubmitter(environment, dependencies, table, completer, share);
+        this.completer = new SpendCompleter(environment, dependencies);
+        this.submitter = new ReversalSubmitter(environment, dependencies, table, completer);
         environment
                 .getMetrics()
                 .registerGauge(

@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
-import org.signonce.gateway.payment.AdmissionControl;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -27,14 +27,16 @@ final class ReversalSubmitter {
     /** Covers a round trip of 200 ms at the full rate, and lets batches pass one whose answer is lost. */
     private static final int MAX_BATCHES_IN_FLIGHT = 8;
 
-    /** This many batches take half of a request's timeout. */
-    private static final int MAX_QUEUED_BATCHES = 10;
+    /** A request that times out is repeated, which costs more than voiding its spend. So this wait overrides the budget. */
+    private static final long MAX_WAIT_MILLIS = ReversalLimits.REQUEST_TIMEOUT.toMillis() * 3 / 4;
+
+    /** Voiding a spend needs no votes, so this many cost about as much as one return. */
+    private static final int VOIDS_PER_RETURN = 4;
 
     private final Environment environment;
     private final ReversalService.Dependencies dependencies;
     private final ReversalTable table;
     private final SpendCompleter completer;
-    private final ReservedShare reservedShare;
     private final Map<Integer, PartitionQueue> queuesByPartition = new HashMap<>();
 
     /** A reversal that is QUEUED or SUBMITTING. */
@@ -42,9 +44,11 @@ final class ReversalSubmitter {
         final Reversal reversal;
         final ReversedSpend reversed;
         final SignedSpend signedSpend;
+        final long dueMillis;
         SettlementOutcome outcome = SettlementOutcome.ofState(SettlementOutcome.State.UNKNOWN);
 
-        Item(Reversal reversal, ReversedSpend reversed) {
+        Item(Reversal reversal, ReversedSpend reversed, long dueMillis) {
+            this.dueMillis = dueMillis;
             this.reversal = reversal;
             this.reversed = reversed;
             this.signedSpend = reversed.signedSpend();
@@ -64,9 +68,7 @@ final class ReversalSubmitter {
             Environment environment,
             ReversalService.Dependencies dependencies,
             ReversalTable table,
-            SpendCompleter completer,
-            ReservedShare reservedShare) {
-        this.reservedShare = reservedShare;
+            SpendCompleter completer) {
         this.environment = environment;
         this.dependencies = dependencies;
         this.table = table;
@@ -75,7 +77,8 @@ final class ReversalSubmitter {
 
     void queueReversal(Reversal reversal, ReversedSpend reversed) {
         PartitionQueue queue = getQueue(reversed);
-        queue.itemsByReversal.put(reversal, new Item(reversal, reversed));
+        queue.itemsByReversal.put(
+                reversal, new Item(reversal, reversed, environment.getMonotonicMillis() + MAX_WAIT_MILLIS));
         queue.scheduleBatch();
     }
 
@@ -192,8 +195,6 @@ final class ReversalSubmitter {
     private final class PartitionQueue {
         private final SequencedMap<Reversal, Item> itemsByReversal = new LinkedHashMap<>();
         private long nextBatchMillis = environment.getMonotonicMillis();
-        private long nextRecoveryBatchMillis = nextBatchMillis;
-        private int maxBatchSize = ReversalLimits.BATCH_SIZE;
         private int batchCount;
         private boolean isScheduled;
 
@@ -205,35 +206,18 @@ final class ReversalSubmitter {
             }
         }
 
-        private int computeNextBatchSize() {
-            AdmissionControl admission = dependencies.admission();
-            // A request that times out is repeated after its terminal's backoff, which costs more than voiding its
-            // spend now.
-            int share = Math.max(
-                    reservedShare.getCount(),
-                    admission.isRecovering() ? 0 : itemsByReversal.size() / MAX_QUEUED_BATCHES);
-            if (admission.isCongested()) {
-                return admission.isRecovering() ? share : Math.max(maxBatchSize / 2, share);
-            }
-            return admission.hasQueueingDelay()
-                    ? Math.max(maxBatchSize - maxBatchSize / 4, share)
-                    : maxBatchSize + Math.ceilDiv(maxBatchSize, 8);
-        }
-
         private void startBatch() {
             long nowMillis = environment.getMonotonicMillis();
             isScheduled = false;
             nextBatchMillis = nowMillis + ReversalLimits.BATCH_INTERVAL.toMillis();
-            if (dependencies.admission().isRecovering()) {
-                if (nowMillis < nextRecoveryBatchMillis) {
-                    scheduleBatch();
-                    return;
-                }
-                nextRecoveryBatchMillis = nowMillis + ReversalLimits.RECOVERY_BATCH_INTERVAL.toMillis();
-            }
             List<Item> items = new ArrayList<>();
-            maxBatchSize = Math.clamp(computeNextBatchSize(), ReversalLimits.MIN_BATCH_SIZE, ReversalLimits.BATCH_SIZE);
-            while (items.size() < maxBatchSize && !itemsByReversal.isEmpty()) {
+            int budgetedCount = Math.max(
+                    ReversalLimits.MIN_BATCH_SIZE,
+                    VOIDS_PER_RETURN * dependencies.budget().computeCount(ReversalLimits.BATCH_INTERVAL));
+            while (items.size() < LedgerMethods.MAX_ITEMS
+                    && !itemsByReversal.isEmpty()
+                    && (items.size() < budgetedCount
+                            || itemsByReversal.firstEntry().getValue().dueMillis <= nowMillis)) {
                 items.add(itemsByReversal.pollFirstEntry().getValue());
                 items.getLast().reversal.transitionTo(Reversal.State.SUBMITTING);
             }

@@ -11,7 +11,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.LedgerRouting;
-import org.signonce.gateway.payment.AdmissionControl;
+import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
 import org.signonce.protocol.api.ledger.VoidedSpendPage;
 import org.signonce.protocol.api.ledger.VoidedSpendQuery;
@@ -23,10 +23,13 @@ import org.signonce.runtime.Environment;
  */
 final class SpendCompleter implements CompletionRound.Listener {
     /** Reversals that arrive within this time share a round, whose fixed cost exceeds that of dozens of spends. */
-    private static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(600);
+
+    /** The same if a caller waits for the round, or if a full round is queued. */
+    private static final Duration SHORT_ROUND_INTERVAL = Duration.ofMillis(200);
 
     /** A later round would overlap with that of the gateway to which the ledger gives the spend next. */
-    private static final long MAX_WAIT_MILLIS = 500;
+    private static final long MAX_WAIT_MILLIS = 800;
 
     private record QueuedSpend(ReversedSpend reversed, long deadlineMillis) {}
 
@@ -35,22 +38,22 @@ final class SpendCompleter implements CompletionRound.Listener {
     private final Environment environment;
     private final CompletionRound.Context roundContext;
     private final ReversalService.Dependencies dependencies;
-    private final ReservedShare share;
+    private final ReturnBudget budget;
     private final LedgerRouting routing;
-    private final CompletionWindow window;
     private final List<VoidedSpendPoller> pollers;
     private final SequencedMap<Reversal, QueuedSpend> queue = new LinkedHashMap<>();
     private boolean isScheduled;
+    private boolean hasAwaitedReversal;
+    private long roundDueMillis;
     private boolean reachesQuorum = true;
 
-    SpendCompleter(Environment environment, ReversalService.Dependencies dependencies, ReservedShare share) {
+    SpendCompleter(Environment environment, ReversalService.Dependencies dependencies) {
         this.dependencies = dependencies;
-        this.share = share;
+        this.budget = dependencies.budget();
         this.environment = environment;
         LedgerClient ledger = dependencies.ledger();
-        window = new CompletionWindow(environment, share);
         roundContext = new CompletionRound.Context(
-                environment, dependencies.receiver(), ledger, dependencies.releases(), window);
+                environment, dependencies.receiver(), ledger, dependencies.releases(), budget);
         routing = ledger.getRouting();
         pollers = IntStream.range(0, routing.getPartitionCount())
                 .mapToObj(partition -> new VoidedSpendPoller(environment, ledger, partition, this))
@@ -70,37 +73,35 @@ final class SpendCompleter implements CompletionRound.Listener {
     /** Queues a round for {@code reversal}, which is DECIDED. Unless a caller waits for it, the older spends of a backlog go first. */
     void queueReversal(Reversal reversal, ReversedSpend reversed) {
         long nowMillis = environment.getMonotonicMillis();
-        if (queue.size() < ReversalLimits.MAX_OPEN_REQUESTS
-                && (isAwaited(reversal, nowMillis) || countBacklogs() == 0)) {
+        boolean isAwaited = isAwaited(reversal, nowMillis);
+        if (queue.size() < ReversalLimits.MAX_OPEN_REQUESTS && (isAwaited || countBacklogs() == 0)) {
+            roundDueMillis = queue.isEmpty() ? nowMillis + ROUND_INTERVAL.toMillis() : roundDueMillis;
+            hasAwaitedReversal |= isAwaited;
             reversal.transitionTo(Reversal.State.COMPLETING);
             queue.put(reversal, new QueuedSpend(reversed, nowMillis + MAX_WAIT_MILLIS));
-            scheduleRounds(ROUND_INTERVAL);
+            scheduleRounds();
         }
     }
 
-    /** Returns the next query of a poller. The partitions that have a backlog share the window. */
+    /** Returns the next query of a poller. The partitions that have a backlog share the budget. */
     VoidedSpendQuery createQuery(boolean hasBacklog, List<VoidedSpendQuery.Failure> failures) {
-        AdmissionControl admission = dependencies.admission();
-        // The least share is a fraction of this gateway's payments, so an idle one leaves congested guarantors to the
-        // others.
-        boolean yields = isAcquirerCongested()
-                && !admission.isCongested()
-                && admission.getInFlightCount() == 0
-                && !share.isGrowing();
-        int count = yields ? 0 : Math.ceilDiv(getFreeCount(), hasBacklog ? countBacklogs() : pollers.size());
+        int count = budget.computeCount(
+                VoidedSpendPoller.POLL_INTERVAL.dividedBy(hasBacklog ? countBacklogs() : pollers.size()));
         return new VoidedSpendQuery(
                 dependencies.reversalKey().get().getPublicKey(),
                 Math.min(count, VoidedSpendPage.MAX_SPENDS),
                 reachesQuorum,
-                admission.isCongested() && reachesQuorum,
+                budget.isCongested() && reachesQuorum,
                 failures);
     }
 
     void handlePage(VoidedSpendPage page) {
-        share.setBacklogMillis(pollers.stream()
-                .mapToLong(poller -> poller.getLastPage().backlogMillis())
-                .max()
-                .orElse(0));
+        budget.updateBacklog(
+                pollers.stream()
+                        .mapToLong(poller -> poller.getLastPage().backlogMillis())
+                        .max()
+                        .orElse(0),
+                pollers.stream().anyMatch(poller -> poller.getLastPage().isCongested()));
         startRounds(page.spends().stream()
                 .map(spend -> new CompletionRound.Item(new ReversedSpend(spend, List.of()), null))
                 .toList());
@@ -139,28 +140,24 @@ final class SpendCompleter implements CompletionRound.Listener {
                 .count();
     }
 
-    private int getFreeCount() {
-        return window.getFreeCount(dependencies.admission().isCongested() || isAcquirerCongested());
-    }
-
-    private boolean isAcquirerCongested() {
-        return pollers.stream().anyMatch(poller -> poller.getLastPage().isCongested());
-    }
-
     private static boolean isAwaited(Reversal reversal, long nowMillis) {
         return reversal.needsMarks(nowMillis) || (reversal.key.isCompletion() && reversal.hasRequests());
     }
 
-    private void scheduleRounds(Duration delay) {
+    private void scheduleRounds() {
         if (!isScheduled && !queue.isEmpty()) {
             isScheduled = true;
-            environment.schedule(delay, this::startQueuedRounds);
+            environment.schedule(SHORT_ROUND_INTERVAL, this::startQueuedRounds);
         }
     }
 
     private void startQueuedRounds() {
         isScheduled = false;
         long nowMillis = environment.getMonotonicMillis();
+        if (!hasAwaitedReversal && nowMillis < roundDueMillis && queue.size() < ReversalLimits.BATCH_SIZE) {
+            scheduleRounds();
+            return;
+        }
         queue.entrySet().removeIf(entry -> {
             boolean isExpired = entry.getValue().deadlineMillis < nowMillis && !isAwaited(entry.getKey(), nowMillis);
             if (isExpired) {
@@ -168,14 +165,15 @@ final class SpendCompleter implements CompletionRound.Listener {
             }
             return isExpired;
         });
-        int maxCount = Math.ceilDiv(getFreeCount(), countBacklogs() > 0 ? 2 : 1);
+        int maxCount = Math.max(1, budget.computeCount(SHORT_ROUND_INTERVAL.dividedBy(countBacklogs() > 0 ? 2 : 1)));
         List<CompletionRound.Item> items = new ArrayList<>();
         while (items.size() < maxCount && !queue.isEmpty()) {
             Map.Entry<Reversal, QueuedSpend> entry = queue.pollFirstEntry();
             items.add(new CompletionRound.Item(entry.getValue().reversed, entry.getKey()));
         }
+        hasAwaitedReversal &= !queue.isEmpty();
         startRounds(items);
-        scheduleRounds(ReversalLimits.BATCH_INTERVAL);
+        scheduleRounds();
     }
 
     /** A round has one committee and one ledger partition, so that neither's outage holds up the others. */

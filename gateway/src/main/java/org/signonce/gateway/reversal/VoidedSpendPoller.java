@@ -13,7 +13,7 @@ import org.signonce.runtime.rpc.CallResult;
 
 /** Takes voided spends from one ledger partition's list, and reports the gateway's failed attempts to it. */
 final class VoidedSpendPoller {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Environment environment;
     private final LedgerClient ledger;
@@ -50,10 +50,8 @@ final class VoidedSpendPoller {
                     ? page
                     : new VoidedSpendPage(List.of(), lastPage.listedCount(), 0, false);
             completer.handlePage(lastPage);
-            // In a backlog, a slow ledger must not lower the rate of returns.
-            Duration delay = lastPage.hasBacklog()
-                    ? ReversalLimits.BATCH_INTERVAL.minusMillis(environment.getMonotonicMillis() - startMillis)
-                    : POLL_INTERVAL;
+            // A slow ledger must not lower the rate of returns.
+            Duration delay = POLL_INTERVAL.minusMillis(environment.getMonotonicMillis() - startMillis);
             environment.schedule(delay.isNegative() ? Duration.ZERO : delay, this::pollPeriodically);
         });
     }

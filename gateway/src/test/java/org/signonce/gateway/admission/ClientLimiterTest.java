@@ -1,4 +1,4 @@
-package org.signonce.gateway.payment;
+package org.signonce.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +28,7 @@ class ClientLimiterTest {
 
     @Test
     void refusalsAndReleasesLeaveNothingAcquired() {
-        List<AdmissionControl.Permit> permits = acquireAll(fixture.createMerchant(), 1);
+        List<Permit> permits = acquireAll(fixture.createMerchant(), 1);
         permits.addAll(acquireAll(null, 1));
 
         permits.forEach(limiter::release);
@@ -37,10 +37,10 @@ class ClientLimiterTest {
         assertThat(acquireAll(null, 1)).hasSize(400);
     }
 
-    private List<AdmissionControl.Permit> acquireAll(@Nullable GatewayCredential credential, int connectionCount) {
-        List<AdmissionControl.Permit> acquired = new ArrayList<>();
+    private List<Permit> acquireAll(@Nullable GatewayCredential credential, int connectionCount) {
+        List<Permit> acquired = new ArrayList<>();
         for (int index = 0; index < LIMIT; index++) {
-            AdmissionControl.Permit permit = fixture.createPermit(credential, index % connectionCount, 300);
+            Permit permit = fixture.createPermit(credential, index % connectionCount, 300);
             if (limiter.tryAcquire(permit, LIMIT)) {
                 acquired.add(permit);
             }

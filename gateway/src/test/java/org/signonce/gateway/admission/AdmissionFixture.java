@@ -1,4 +1,4 @@
-package org.signonce.gateway.payment;
+package org.signonce.gateway.admission;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +24,17 @@ final class AdmissionFixture {
         return new GatewayCredential(keys.createKey().getPublicKey(), 1, Hash.createRandom(keys.random));
     }
 
-    AdmissionControl.Permit createPermit(@Nullable GatewayCredential credential, long connectionId, int timeoutMillis) {
-        return new AdmissionControl.Permit(
+    Permit createPermit(@Nullable GatewayCredential credential, long connectionId, int timeoutMillis) {
+        return new Permit(
                 new PaymentRequest(credential, payment, payment.spend().amount(), timeoutMillis, 0, false),
-                new PaymentOrigin(connectionId, environment.getMonotonicNanos(), PaymentOrigin.UNSTATED_PERCENT),
-                environment.getMonotonicMillis(),
-                /* isSuspect= */ false);
+                connectionId,
+                /* followedPercent= */ 0,
+                getNowMillis(),
+                getNowMillis() + timeoutMillis);
+    }
+
+    long getNowMillis() {
+        return environment.getMonotonicMillis();
     }
 
     void runMillis(long durationMillis) {

@@ -1,6 +1,5 @@
-package org.signonce.gateway.payment;
+package org.signonce.gateway.admission;
 
-import org.signonce.gateway.admission.FairShareLimiter;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 
 /**
@@ -13,25 +12,25 @@ final class ClientLimiter {
     private final FairShareLimiter<Object> clients = new FairShareLimiter<>();
     private final FairShareLimiter<Long> anonymousConnections = new FairShareLimiter<>();
 
-    boolean tryAcquire(AdmissionControl.Permit permit, int limit) {
-        GatewayCredential credential = permit.request().credential();
+    boolean tryAcquire(Permit permit, int limit) {
+        GatewayCredential credential = permit.request.credential();
         if (credential != null) {
             return clients.tryAcquire(credential.merchant(), limit);
         }
-        if (!anonymousConnections.tryAcquire(permit.origin().connectionId(), Math.ceilDiv(limit, 2))) {
+        if (!anonymousConnections.tryAcquire(permit.connectionId, Math.ceilDiv(limit, 2))) {
             return false;
         }
         boolean isAcquired = clients.tryAcquire(ANONYMOUS_CLIENT, limit);
         if (!isAcquired) {
-            anonymousConnections.release(permit.origin().connectionId());
+            anonymousConnections.release(permit.connectionId);
         }
         return isAcquired;
     }
 
-    void release(AdmissionControl.Permit permit) {
-        GatewayCredential credential = permit.request().credential();
+    void release(Permit permit) {
+        GatewayCredential credential = permit.request.credential();
         if (credential == null) {
-            anonymousConnections.release(permit.origin().connectionId());
+            anonymousConnections.release(permit.connectionId);
         }
         clients.release(credential == null ? ANONYMOUS_CLIENT : credential.merchant());
     }

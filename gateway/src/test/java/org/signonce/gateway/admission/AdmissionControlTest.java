@@ -1,4 +1,4 @@
-package org.signonce.gateway.payment;
+package org.signonce.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,10 +16,10 @@ class AdmissionControlTest {
     @ParameterizedTest
     @CsvSource({"300, 10, 1", "300, 151, 0", "300, 3000, 0", "5000, 151, 1"})
     void refusesARequestThatHasWaitedForHalfOfItsTimeout(int timeoutMillis, int waitMillis, int expectedCount) {
-        AdmissionControl.Permit arrival = fixture.createPermit(fixture.createMerchant(), 0, timeoutMillis);
+        Permit arrival = fixture.createPermit(fixture.createMerchant(), 0, timeoutMillis);
         fixture.runMillis(waitMillis);
 
-        admission.tryAdmit(arrival.request(), arrival.origin(), fixture.environment.getMonotonicMillis());
+        admission.tryAdmit(arrival, fixture.getNowMillis());
 
         assertThat(admission.getInFlightCount()).isEqualTo(expectedCount);
     }
@@ -28,21 +28,13 @@ class AdmissionControlTest {
     void constantWaitWithoutFailuresDoesNotThrottleReversals() {
         GatewayCredential merchant = fixture.createMerchant();
         for (int count = 0; count < 500; count++) {
-            AdmissionControl.Permit arrival = fixture.createPermit(merchant, 0, 300);
+            Permit arrival = fixture.createPermit(merchant, 0, 300);
             fixture.runMillis(20);
-            long nowMillis = fixture.environment.getMonotonicMillis();
-            AdmissionControl.Permit permit = admission.tryAdmit(arrival.request(), arrival.origin(), nowMillis);
-            admission.recordOutcome(permit, PaymentOutcome.ACCEPTED, nowMillis);
-            admission.release(permit, PaymentOutcome.ACCEPTED);
+            admission.tryAdmit(arrival, fixture.getNowMillis());
+            admission.recordOutcome(arrival, PaymentOutcome.ACCEPTED);
+            admission.release(arrival, PaymentOutcome.ACCEPTED, fixture.getNowMillis());
         }
 
-        boolean isCongested = admission.isCongested();
-
-        assertThat(isCongested).isFalse();
-        admission.recordOutcome(
-                fixture.createPermit(merchant, 0, 300),
-                PaymentOutcome.TIMED_OUT,
-                fixture.environment.getMonotonicMillis());
-        assertThat(admission.isCongested()).isTrue();
+        assertThat(admission.isCongested()).isFalse();
     }
 }

@@ -1,11 +1,10 @@
-package org.signonce.gateway.payment;
+package org.signonce.gateway.admission;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
-import org.signonce.protocol.api.gateway.PaymentRequest;
 
 /**
  * The clients of whose recent payments more than a fifth were forged. An invalid signature makes the verification of
@@ -22,27 +21,25 @@ final class SuspectClients {
 
     private final SequencedMap<Object, Integer> scoresByClient = new LinkedHashMap<>();
 
-    boolean contains(PaymentRequest request, long connectionId) {
-        return !scoresByClient.isEmpty()
-                && scoresByClient.getOrDefault(getClient(request, connectionId), 0) >= MIN_SUSPECT_SCORE;
+    boolean contains(Permit permit) {
+        return !scoresByClient.isEmpty() && scoresByClient.getOrDefault(getClient(permit), 0) >= MIN_SUSPECT_SCORE;
     }
 
-    void recordOutcome(PaymentRequest request, long connectionId, PaymentOutcome outcome) {
+    void recordOutcome(Permit permit, PaymentOutcome outcome) {
         RefusalCode refusal = outcome.refusal();
         if (refusal == RefusalCode.INVALID_SIGNATURE || refusal == RefusalCode.INVALID_LOCK_PROOF) {
-            Object client = getClient(request, connectionId);
+            Object client = getClient(permit);
             scoresByClient.putLast(client, Math.min(MAX_SCORE, scoresByClient.getOrDefault(client, 0) + FORGERY_SCORE));
             if (scoresByClient.size() > MAX_CLIENTS) {
                 scoresByClient.pollFirstEntry();
             }
         } else if (outcome.isAccepted() && !scoresByClient.isEmpty()) {
-            scoresByClient.computeIfPresent(
-                    getClient(request, connectionId), (_, score) -> score == 1 ? null : score - 1);
+            scoresByClient.computeIfPresent(getClient(permit), (_, score) -> score == 1 ? null : score - 1);
         }
     }
 
-    private static Object getClient(PaymentRequest request, long connectionId) {
-        GatewayCredential credential = request.credential();
-        return credential == null ? connectionId : credential;
+    private static Object getClient(Permit permit) {
+        GatewayCredential credential = permit.request.credential();
+        return credential == null ? permit.connectionId : credential;
     }
 }

@@ -1,0 +1,142 @@
+package org.signonce.gateway.admission;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Metrics;
+
+/**
+ * The gateway's flow control, all of which acts before any signature is verified. It bounds the undecided payments, and holds the
+ * {@link CommitteeLoad} of each committee, whose rule decides which of them start.
+ */
+public final class AdmissionControl {
+    private static final double WAIT_GAIN = 0.05;
+    private static final int MAX_SUSPECT_PAYMENTS = 32;
+
+    private final Environment environment;
+    private final GatewayConfig config;
+    private final Map<Integer, CommitteeLoad> loadsByCommittee = new TreeMap<>();
+    private final SuspectClients suspects = new SuspectClients();
+    private final ClientLimiter suspectPayments = new ClientLimiter();
+    private final ClientLimiter otherPayments = new ClientLimiter();
+
+    /** The time that requests spend in this machine's sockets and task queues. */
+    private double meanWaitMillis;
+
+    private long meanWaitExpiryMillis = Long.MIN_VALUE;
+
+    public AdmissionControl(Environment environment, GatewayConfig config) {
+        this.environment = environment;
+        this.config = config;
+        Metrics metrics = environment.getMetrics();
+        metrics.registerGauge("signonce_gateway_payments_in_flight", "Admitted payments.", this::getInFlightCount);
+        metrics.registerGauge(
+                "signonce_gateway_admit_percent",
+                "The share of their taps that terminals are advised to take.",
+                this::getAdmitPercent);
+    }
+
+    /** Returns the load of a registered committee. Committees share no guarantors, so each has its own capacity. */
+    public CommitteeLoad getLoad(int committeeId) {
+        return loadsByCommittee.computeIfAbsent(
+                committeeId, _ -> new CommitteeLoad(config, this::getMeanWaitMillis, environment.getMonotonicMillis()));
+    }
+
+    /**
+     * Reserves memory for a payment until {@link #release}. It also refuses a request that has waited for half of its timeout, which
+     * drains the backlog of a pause.
+     */
+    public boolean tryAdmit(Permit permit, long nowMillis) {
+        long waitMillis = nowMillis - permit.arrivalMillis;
+        meanWaitMillis += WAIT_GAIN * (Math.min(waitMillis, config.deadlineMillis()) - meanWaitMillis);
+        meanWaitExpiryMillis = nowMillis + config.deadlineMillis() / 3;
+        permit.isSuspect = suspects.contains(permit);
+        boolean isAdmitted = 2 * waitMillis <= permit.request.timeoutMillis()
+                && (permit.isSuspect
+                        ? suspectPayments.tryAcquire(permit, MAX_SUSPECT_PAYMENTS)
+                        : otherPayments.tryAcquire(permit, config.maxPaymentsInFlight()));
+        // Older requests are the backlog of a pause, which says nothing about the present demand.
+        permit.countsAsDemand = permit.request.credential() != null
+                && waitMillis < config.deadlineMillis()
+                && !permit.isRetry(config.deadlineMillis());
+        if (permit.countsAsDemand) {
+            CommitteeLoad load = getLoad(permit);
+            load.advisor.recordArrival(
+                    nowMillis,
+                    permit.getTerminalFingerprint(),
+                    permit.followedPercent,
+                    meanWaitMillis + load.getQueueingDelayMillis(nowMillis));
+        }
+        if (!isAdmitted) {
+            recordOutcome(permit, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED));
+        }
+        return isAdmitted;
+    }
+
+    /** Notes the outcome that the caller gets. */
+    public void recordOutcome(Permit permit, PaymentOutcome outcome) {
+        if (permit.countsAsDemand) {
+            getLoad(permit).advisor.recordOutcome(permit.getTerminalFingerprint(), outcome);
+        }
+    }
+
+    /** Frees the capacity of a payment on which no work remains, which may be after its deadline. */
+    public void release(Permit permit, PaymentOutcome outcome, long nowMillis) {
+        (permit.isSuspect ? suspectPayments : otherPayments).release(permit);
+        getLoad(permit).finishPayment(permit, nowMillis);
+        suspects.recordOutcome(permit, outcome);
+    }
+
+    /** Returns whether payments are short of capacity, so that other work should yield. */
+    public boolean isCongested() {
+        return isCongested(CommitteeLoad.MAX_QUEUEING_SHARE * config.deadlineMillis());
+    }
+
+    boolean isCongested(double maxDelayMillis) {
+        long nowMillis = environment.getMonotonicMillis();
+        double waitMillis = getMeanWaitMillis();
+        return getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL
+                || loadsByCommittee.values().stream()
+                        .anyMatch(load -> load.isLimiting(nowMillis)
+                                || waitMillis + load.getQueueingDelayMillis(nowMillis) > maxDelayMillis);
+    }
+
+    public int getInFlightCount() {
+        return suspectPayments.getTotalCount() + otherPayments.getTotalCount();
+    }
+
+    /**
+     * Returns the advice of the least loaded committee. A terminal must refuse before it knows the wallet, and the outage of
+     * one committee must not stop the wallets of the others.
+     */
+    public int getAdmitPercent() {
+        long nowMillis = environment.getMonotonicMillis();
+        int admitPercent = 0;
+        for (CommitteeLoad load : loadsByCommittee.values()) {
+            if (load.advisor.isActive(nowMillis)) {
+                admitPercent = Math.max(admitPercent, load.advisor.getAdmitPercent());
+            }
+        }
+        return admitPercent == 0 ? AdvisedOutcomes.ADMIT_ALL : admitPercent;
+    }
+
+    double getAcceptedPerSecond() {
+        long nowMillis = environment.getMonotonicMillis();
+        return loadsByCommittee.values().stream()
+                .filter(load -> load.advisor.isActive(nowMillis))
+                .mapToDouble(load -> load.advisor.getAcceptedPerSecond())
+                .sum();
+    }
+
+    private double getMeanWaitMillis() {
+        return environment.getMonotonicMillis() < meanWaitExpiryMillis ? meanWaitMillis : 0;
+    }
+
+    private CommitteeLoad getLoad(Permit permit) {
+        return getLoad(permit.request.payment().spend().committeeId());
+    }
+}

@@ -1,0 +1,208 @@
+package org.signonce.gateway.admission;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import org.signonce.gateway.config.GatewayConfig;
+
+/**
+ * The admission rule for one committee: <em>a payment starts if its predicted latency fits into the time that it has left.</em> The
+ * {@link LatencyModel} predicts it wherever the bottleneck is. See journal/admission-rule.md.
+ */
+public final class CommitteeLoad {
+    /** A delay of this share of the deadline shows a queue. */
+    static final double MAX_QUEUEING_SHARE = 0.2;
+
+    /** The prediction is a mean. The rest of a payment's time is for the variance and for the reply. */
+    private static final double USABLE_TIME_SHARE = 0.7;
+
+    /** At a mean latency of this share of the deadline, payments begin to miss it. */
+    private static final double LATE_SHARE = 0.8;
+
+    /** A request's wait for this process repeats at each of a payment's later steps, before the model has measured that. */
+    private static final int EVENT_LOOP_STEPS = 6;
+
+    /** A batch that has run for this many deadlines waits for a lost message, and no longer counts as running. */
+    private static final int ABANDONED_DEADLINES = 2;
+
+    /** The running payments form at least this many batches. A single one would leave each stage idle most of the time. */
+    private static final int MIN_BATCHES = 3;
+
+    /** For this long after a payment with a tap's timeout, longer timeouts must not build a queue that would fail taps. */
+    private static final long TAP_MEMORY_MILLIS = 10_000;
+
+    /** The fixed cost of a batch grows with the number of votes, so its interval does too. */
+    private static final long INTERVAL_MICROS_PER_VOTE = 1_000;
+
+    /** The longest interval, as a share of the taps' timeout. */
+    private static final double MAX_INTERVAL_SHARE = 0.2;
+
+    private static final double TIMEOUT_GAIN = 0.05;
+
+    /** The decision on each waiting payment, in the order of arrival. */
+    public record Selection<T>(List<T> started, List<T> waiting, List<T> refused) {}
+
+    /** Payments that started together. */
+    static final class Batch {
+        private final List<Permit> permits = new ArrayList<>();
+        private final long startMillis;
+        private int unfinishedCount;
+        private int runningCountAtStart;
+        private boolean isAbandoned;
+
+        private Batch(long startMillis) {
+            this.startMillis = startMillis;
+        }
+    }
+
+    final LoadAdvisor advisor;
+
+    private final GatewayConfig config;
+    private final DoubleSupplier arrivalWaitMillis;
+    private final LatencyModel model = new LatencyModel();
+    private final ClientLimiter runningPayments = new ClientLimiter();
+    private final ArrayDeque<Batch> runningBatches = new ArrayDeque<>();
+    private double meanTimeoutMillis;
+    private long modelExpiryMillis = Long.MIN_VALUE;
+    private long limitingUntilMillis = Long.MIN_VALUE;
+    private long tapsUntilMillis = Long.MIN_VALUE;
+
+    CommitteeLoad(GatewayConfig config, DoubleSupplier arrivalWaitMillis, long nowMillis) {
+        this.config = config;
+        this.meanTimeoutMillis = config.deadlineMillis();
+        this.arrivalWaitMillis = arrivalWaitMillis;
+        this.advisor = new LoadAdvisor(nowMillis);
+    }
+
+    /**
+     * Applies the rule to {@code waiting}, oldest first. A payment that has waited has less time left, so it starts only behind fewer
+     * others: a short backlog drains in order, and in an overload the newest payments start.
+     */
+    public <T> Selection<T> selectPayments(List<T> waiting, Function<T, Permit> getPermit, long nowMillis) {
+        // Without a queue, the throughput is the demand and not the capacity, so the prediction would be too high.
+        double loopWaitMillis = EVENT_LOOP_STEPS * arrivalWaitMillis.getAsDouble();
+        double excessAgeMillis =
+                computeOldestAgeMillis(nowMillis) - Math.min(model.getMinLatencyMillis(), config.deadlineMillis() / 3);
+        boolean hasQueue = isLimiting(nowMillis)
+                || Math.max(loopWaitMillis, excessAgeMillis) > MAX_QUEUEING_SHARE * config.deadlineMillis();
+        double minLatencyMillis = nowMillis < modelExpiryMillis
+                ? Math.min(model.getMinLatencyMillis(), USABLE_TIME_SHARE * config.deadlineMillis())
+                : 0;
+        double minWaitingMillis = Math.max(model.getMeanLatencyMillis(), 2 * MAX_INTERVAL_SHARE * meanTimeoutMillis);
+        var selection = new Selection<T>(new ArrayList<>(waiting.size()), new ArrayList<>(), new ArrayList<>());
+        var batch = new Batch(nowMillis);
+        int earlierCount = runningPayments.getTotalCount();
+        for (T payment : waiting) {
+            Permit permit = getPermit.apply(payment);
+            long remainingMillis = permit.deadlineMillis - nowMillis;
+            if (permit.request.timeoutMillis() <= config.deadlineMillis()) {
+                tapsUntilMillis = nowMillis + TAP_MEMORY_MILLIS;
+            }
+            int limit = hasQueue
+                    ? computeLimit(
+                            loopWaitMillis > USABLE_TIME_SHARE * remainingMillis
+                                    ? remainingMillis / EVENT_LOOP_STEPS
+                                    : remainingMillis,
+                            earlierCount,
+                            nowMillis)
+                    : Integer.MAX_VALUE;
+            if (remainingMillis <= minLatencyMillis) {
+                selection.refused.add(payment);
+            } else if (runningPayments.tryAcquire(permit, limit)) {
+                permit.batch = batch;
+                batch.permits.add(permit);
+                selection.started.add(payment);
+            } else {
+                limitingUntilMillis = permit.isRetry(config.deadlineMillis())
+                        ? limitingUntilMillis
+                        : nowMillis + config.deadlineMillis();
+                (remainingMillis <= minWaitingMillis ? selection.refused : selection.waiting).add(payment);
+            }
+        }
+        batch.unfinishedCount = batch.permits.size();
+        batch.runningCountAtStart = runningPayments.getTotalCount();
+        runningBatches.addLast(batch);
+        return selection;
+    }
+
+    /**
+     * Returns the time between two batches: the configured one, doubled while that stays within the cost of {@code voteCount} votes or the
+     * queueing delay. Queues show that CPU time is short, and larger batches need less of it.
+     */
+    public long computeBatchIntervalMicros(int voteCount, long nowMillis) {
+        double costMicros = Math.max(voteCount * INTERVAL_MICROS_PER_VOTE, 1_000 * getQueueingDelayMillis(nowMillis));
+        double maxMicros = 1_000 * MAX_INTERVAL_SHARE * meanTimeoutMillis;
+        if (!isLimiting(nowMillis)) {
+            maxMicros = Math.min(maxMicros, costMicros);
+        } else if (model.getMeanLatencyMillis() > config.deadlineMillis()) {
+            // The fixed costs alone may exceed the capacity.
+            maxMicros *= 2;
+        }
+        long intervalMicros = config.batchIntervalMicros();
+        while (intervalMicros > 0 && 2 * intervalMicros <= maxMicros) {
+            intervalMicros *= 2;
+        }
+        return intervalMicros;
+    }
+
+    /** Returns whether the rule has recently held a payment back. */
+    boolean isLimiting(long nowMillis) {
+        return nowMillis < limitingUntilMillis;
+    }
+
+    /** Returns the part of the payments' mean latency that exceeds the lowest one. */
+    double getQueueingDelayMillis(long nowMillis) {
+        return nowMillis < modelExpiryMillis ? model.getMeanLatencyMillis() - model.getMinLatencyMillis() : 0;
+    }
+
+    void finishPayment(Permit permit, long nowMillis) {
+        Batch batch = permit.batch;
+        if (batch == null) {
+            return;
+        }
+        long maxLatencyMillis = (long) ABANDONED_DEADLINES * config.deadlineMillis();
+        int timeoutMillis = Math.min(permit.request.timeoutMillis(), config.deadlineMillis());
+        if (permit.isCertified) {
+            model.recordPayment(
+                    nowMillis,
+                    Math.min(nowMillis - batch.startMillis, maxLatencyMillis),
+                    batch.runningCountAtStart,
+                    LATE_SHARE * meanTimeoutMillis);
+            modelExpiryMillis = nowMillis + maxLatencyMillis;
+        }
+        if (!permit.isRetry(config.deadlineMillis())) {
+            meanTimeoutMillis += TIMEOUT_GAIN * (timeoutMillis - meanTimeoutMillis);
+        }
+        permit.batch = null;
+        if (!batch.isAbandoned) {
+            runningPayments.release(permit);
+        }
+        if (--batch.unfinishedCount == 0) {
+            batch.permits.clear();
+        }
+    }
+
+    private int computeLimit(long remainingMillis, int earlierCount, long nowMillis) {
+        long usableMillis =
+                nowMillis < tapsUntilMillis ? Math.min(remainingMillis, config.deadlineMillis()) : remainingMillis;
+        int limit = model.predictRunningCount(USABLE_TIME_SHARE * usableMillis);
+        int minLimit = (int) Math.ceilDiv(config.minPaymentsInFlight() * usableMillis, config.deadlineMillis());
+        return Math.max(minLimit, Math.min(limit, earlierCount + Math.ceilDiv(limit, MIN_BATCHES)));
+    }
+
+    /** Also removes the finished and the abandoned batches that precede the oldest running one. */
+    private long computeOldestAgeMillis(long nowMillis) {
+        while (!runningBatches.isEmpty()) {
+            Batch batch = runningBatches.getFirst();
+            long ageMillis = nowMillis - batch.startMillis;
+            if (batch.unfinishedCount > 0 && ageMillis < (long) ABANDONED_DEADLINES * config.deadlineMillis()) {
+                return ageMillis;
+            }
+            runningBatches.removeFirst().isAbandoned = true;
+            batch.permits.stream().filter(permit -> permit.batch != null).forEach(runningPayments::release);
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,187 @@
+package org.signonce.gateway.admission;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
+
+/**
+ * Moves the admission rule's refusals to the terminals, where they need no signature, request or reversal. It advises the share
+ * <em>capacity / demand</em>, once the refusals cannot be those of a stall, which end sooner without advice.
+ *
+ * <p>A terminal hears new advice only with its next reply. The demand is therefore derived from the share that the arriving terminals were
+ * following, and not from the latest advice, which would overshoot. See journal/admission-rule.md.
+ */
+final class LoadAdvisor {
+    private static final long PERIOD_MILLIS = 100;
+    private static final double GAIN = 0.4;
+    private static final double USUAL_DEMAND_GAIN = 0.15;
+    private static final double CAPACITY_DECAY_GAIN = 0.03;
+
+    /** Failures for this many periods show a lack of capacity. */
+    private static final int ONSET_PERIODS = 5;
+
+    /** A stall and the shoppers' retries after it cause failures for fewer periods than this, and advice would prolong them. */
+    private static final int STALL_ONSET_PERIODS = 25;
+
+    /** In a stall, the throughput falls below this share of the usual demand before payments fail. */
+    private static final double STALL_SHARE = 0.2;
+
+    /** Retries raise the demand by less than this factor, so a larger rise needs advice at once. */
+    private static final double SURGE_FACTOR = 3;
+
+    /** From this queueing delay the throughput is the capacity. The advice steers towards it, and so fails no payment. */
+    private static final double TARGET_DELAY_MILLIS = 70;
+
+    /** The target rises with each period without failures, so that a delay which no load causes ends the advice too. */
+    private static final double TARGET_DELAY_STEP_MILLIS = 0.5;
+
+    /** An excess over the target delay drains in this time, which exceeds the time in which terminals hear the advice. */
+    private static final double DRAIN_MILLIS = 800;
+
+    /** In the nth period without a queue, the capacity grows by up to n times this share, which probes for a higher one. */
+    private static final double PROBE_STEP = 0.003;
+
+    /** Added to the capacity and the demand of a period, so that the noise of a low rate changes little. */
+    private static final int PRIOR_COUNT = 1;
+
+    private static final double NEGLIGIBLE_FAILURE_RATIO = 0.02;
+    private static final double MIN_SHARE = 0.05;
+
+    /** A terminal counts once per period in each set, so that one which floods or lies cannot throttle the others. */
+    private final LongSet countedTerminals = new LongOpenHashSet();
+
+    private final LongSet refusedTerminals = new LongOpenHashSet();
+    private final LongSet failedTerminals = new LongOpenHashSet();
+
+    private long periodStartMillis;
+    private double inverseShareSum;
+    private int arrivalCount;
+    private int acceptedCount;
+
+    /** The invalid payments, and each terminal's failures after its first. */
+    private int ignoredCount;
+
+    // These are payments per period.
+    private double demand;
+    private double usualDemand;
+    private double throughput;
+    private double capacity;
+
+    private long lastStallMillis;
+    private int failingPeriodCount;
+    private int cleanPeriodCount;
+    private int unsaturatedPeriodCount;
+    private double share = 1;
+
+    LoadAdvisor(long nowMillis) {
+        this.periodStartMillis = nowMillis - AdvisedOutcomes.VALIDITY_MILLIS;
+    }
+
+    /** {@code followedPercent} is the share of its taps that the terminal took when it sent this one, or 0 if it states none. */
+    void recordArrival(long nowMillis, long terminalFingerprint, int followedPercent, double queueingDelayMillis) {
+        if (nowMillis - periodStartMillis >= PERIOD_MILLIS) {
+            finishPeriod(nowMillis, queueingDelayMillis);
+        }
+        arrivalCount++;
+        if (countedTerminals.add(terminalFingerprint)) {
+            double followedShare = followedPercent == 0 ? share : (double) followedPercent / AdvisedOutcomes.ADMIT_ALL;
+            inverseShareSum += 1 / Math.max(MIN_SHARE, followedShare);
+        }
+    }
+
+    void recordOutcome(long terminalFingerprint, PaymentOutcome outcome) {
+        if (outcome.isAccepted()) {
+            acceptedCount++;
+        } else if (!outcome.indicatesOverload() || !failedTerminals.add(terminalFingerprint)) {
+            ignoredCount++;
+        }
+        if (outcome.refusal() == RefusalCode.OVERLOADED) {
+            refusedTerminals.add(terminalFingerprint);
+        }
+    }
+
+    /** Returns whether the committee has had a payment recently enough for the other methods to hold. */
+    boolean isActive(long nowMillis) {
+        return nowMillis - periodStartMillis < AdvisedOutcomes.VALIDITY_MILLIS;
+    }
+
+    int getAdmitPercent() {
+        return (int) Math.round(share * AdvisedOutcomes.ADMIT_ALL);
+    }
+
+    double getAcceptedPerSecond() {
+        return throughput * 1_000 / PERIOD_MILLIS;
+    }
+
+    private void finishPeriod(long nowMillis, double queueingDelayMillis) {
+        if (isActive(nowMillis)) {
+            // A period ends with the first arrival after its time.
+            double scale = (double) PERIOD_MILLIS / (nowMillis - periodStartMillis);
+            int validCount = share < 1 ? Math.max(countedTerminals.size(), arrivalCount - ignoredCount) : arrivalCount;
+            double periodDemand = scale * validCount * inverseShareSum / countedTerminals.size();
+            if (failingPeriodCount == 0 && scale * acceptedCount < STALL_SHARE * usualDemand) {
+                lastStallMillis = nowMillis;
+            }
+            demand += GAIN * (periodDemand - demand);
+            throughput += GAIN * (scale * acceptedCount - throughput);
+            updateShare(nowMillis, queueingDelayMillis);
+        } else {
+            // After a pause of this process, terminals also hedge the taps that its backlog makes it refuse.
+            usualDemand *= 2;
+            lastStallMillis = nowMillis;
+            share = 1;
+            failingPeriodCount = 0;
+        }
+        periodStartMillis = nowMillis;
+        countedTerminals.clear();
+        refusedTerminals.clear();
+        failedTerminals.clear();
+        inverseShareSum = 0;
+        arrivalCount = 0;
+        ignoredCount = 0;
+        acceptedCount = 0;
+    }
+
+    private void updateShare(long nowMillis, double queueingDelayMillis) {
+        // Fewer taps would not save the payments that a slow node times out. They only help if most payments fail.
+        int failedCount = (failedTerminals.size() > acceptedCount ? failedTerminals : refusedTerminals).size();
+        boolean isFailing = failedCount > 1 + NEGLIGIBLE_FAILURE_RATIO * acceptedCount;
+        // An overload has single periods without failures.
+        failingPeriodCount = Math.clamp(failingPeriodCount + (isFailing ? 1 : -1), 0, STALL_ONSET_PERIODS);
+        cleanPeriodCount = isFailing ? 0 : cleanPeriodCount + 1;
+        boolean followsStall = nowMillis - lastStallMillis < 2 * STALL_ONSET_PERIODS * PERIOD_MILLIS;
+        boolean lacksCapacity = demand > SURGE_FACTOR * usualDemand
+                || failingPeriodCount >= (followsStall ? STALL_ONSET_PERIODS : ONSET_PERIODS);
+        if (share == 1 && !(isFailing && lacksCapacity)) {
+            if (failingPeriodCount == 0 && throughput > demand / 2) {
+                usualDemand += USUAL_DEMAND_GAIN * (throughput - usualDemand);
+            }
+            followThroughput();
+            return;
+        }
+        double excessDelayMillis =
+                queueingDelayMillis - TARGET_DELAY_MILLIS - TARGET_DELAY_STEP_MILLIS * cleanPeriodCount;
+        double targetCount;
+        if (isFailing || excessDelayMillis > 0) {
+            followThroughput();
+            unsaturatedPeriodCount = 0;
+            targetCount =
+                    (isFailing ? throughput : capacity) * (1 - Math.clamp(excessDelayMillis / DRAIN_MILLIS, 0, 0.5));
+        } else {
+            unsaturatedPeriodCount++;
+            double headroom = Math.min(1, -excessDelayMillis / TARGET_DELAY_MILLIS);
+            capacity = Math.max(throughput, capacity * (1 + PROBE_STEP * unsaturatedPeriodCount * headroom));
+            targetCount = capacity;
+        }
+        share = Math.clamp((targetCount + PRIOR_COUNT) / (demand + PRIOR_COUNT), MIN_SHARE, 1);
+    }
+
+    /** The onset of an overload wastes work, so a lower throughput replaces the capacity only slowly, and an outage never does. */
+    private void followThroughput() {
+        if (acceptedCount > 0) {
+            capacity += (throughput > capacity ? GAIN : CAPACITY_DECAY_GAIN) * (throughput - capacity);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package org.signonce.gateway.admission;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.api.gateway.PaymentRequest;
+
+/** One payment's claim on the gateway's capacity, from {@link AdmissionControl#tryAdmit} to {@link AdmissionControl#release}. */
+public final class Permit {
+    final PaymentRequest request;
+    final long connectionId;
+    final int followedPercent;
+    final long arrivalMillis;
+    final long deadlineMillis;
+
+    /** Whether the client was one of the {@link SuspectClients} at admission. */
+    boolean isSuspect;
+
+    /** Set while the payment counts as running in its committee. */
+    CommitteeLoad.@Nullable Batch batch;
+
+    boolean countsAsDemand;
+    boolean isCertified;
+
+    /**
+     * @param connectionId distinguishes callers that have no credential
+     * @param followedPercent the share of its taps that the terminal takes, or 0 if it states none
+     * @param arrivalMillis the monotonic time at which the request reached this machine
+     */
+    public Permit(
+            PaymentRequest request, long connectionId, int followedPercent, long arrivalMillis, long deadlineMillis) {
+        this.request = request;
+        this.connectionId = connectionId;
+        this.followedPercent = followedPercent;
+        this.arrivalMillis = arrivalMillis;
+        this.deadlineMillis = deadlineMillis;
+    }
+
+    /** Notes a quorum of votes, in time or not. Only then does the payment's latency measure the capacity. */
+    public void markCertified() {
+        isCertified = true;
+    }
+
+    /** A retry or a hedge comes with less than half of {@code tapDeadlineMillis}. Its failure says nothing about the capacity. */
+    boolean isRetry(int tapDeadlineMillis) {
+        return 2 * request.timeoutMillis() < tapDeadlineMillis;
+    }
+
+    long getTerminalFingerprint() {
+        return Objects.requireNonNull(request.credential()).token().word0();
+    }
+}

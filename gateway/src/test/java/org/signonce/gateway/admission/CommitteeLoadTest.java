@@ -1,0 +1,138 @@
+package org.signonce.gateway.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.protocol.api.gateway.GatewayCredential;
+
+class CommitteeLoadTest {
+    private final AdmissionFixture fixture = new AdmissionFixture();
+    private final GatewayCredential merchant = fixture.createMerchant();
+    private final CommitteeLoad load = new CommitteeLoad(GatewayConfig.DEFAULTS, () -> 0, fixture.getNowMillis());
+
+    @Test
+    void startsAnyBurstInArrivalOrderWhileNoQueueExists() {
+        runBatch(10, 20);
+        List<Permit> burst = createPermits(5_000, 300);
+
+        assertThat(selectPayments(burst).started()).isEqualTo(burst);
+    }
+
+    /** 100 payments took 100 ms, so 210 take the usable part of the deadline. */
+    @Test
+    void holdsBackThePaymentsWhosePredictedLatencyExceedsTheirTime() {
+        runBatch(100, 100);
+        selectPayments(createPermits(150, 300));
+        fixture.runMillis(170);
+
+        CommitteeLoad.Selection<Permit> selection = selectPayments(createPermits(100, 300));
+
+        assertThat(selection.started()).as("89% of 210, for a lone merchant").hasSize(187 - 150);
+        assertThat(selection.waiting()).hasSize(63);
+    }
+
+    @Test
+    void oneStuckPaymentHoldsNoOtherBack() {
+        runBatch(100, 30);
+        selectPayments(createPermits(1, 300));
+        fixture.runMillis(250);
+
+        assertThat(selectPayments(createPermits(130, 300)).started()).hasSize(130);
+    }
+
+    @Test
+    void newerPaymentsStartWhereOlderOnesHaveTooLittleTime() {
+        runBatch(100, 100);
+        selectPayments(createPermits(150, 300));
+        fixture.runMillis(70);
+        List<Permit> older = createPermits(10, 300);
+        fixture.runMillis(100);
+        List<Permit> newer = createPermits(10, 300);
+
+        CommitteeLoad.Selection<Permit> selection =
+                selectPayments(Stream.concat(older.stream(), newer.stream()).toList());
+
+        assertThat(selection.started()).isEqualTo(newer);
+        assertThat(selection.waiting()).isEqualTo(older);
+    }
+
+    @Test
+    void refusesAWaitingPaymentOnceAndBeforeItsDeadline() {
+        selectPayments(createPermits(1_000, 300));
+        fixture.runMillis(200);
+        List<Permit> permits = createPermits(3, 300);
+        List<Permit> waiting = permits;
+        List<Permit> refused = new ArrayList<>();
+
+        for (int elapsedMillis = 0; elapsedMillis < 290; elapsedMillis += 40) {
+            CommitteeLoad.Selection<Permit> selection = selectPayments(waiting);
+            refused.addAll(selection.refused());
+            waiting = selection.waiting();
+            fixture.runMillis(40);
+        }
+
+        assertThat(refused).isEqualTo(permits);
+    }
+
+    @Test
+    void batchThatNeverFinishesStopsCounting() {
+        selectPayments(createPermits(1_000, 300));
+        fixture.runMillis(600);
+
+        assertThat(selectPayments(createPermits(1_000, 300)).started()).hasSize(1_000);
+    }
+
+    /** An estimate above the callers' timeouts would otherwise refuse the payments that could lower it. */
+    @Test
+    void leastLatencyIsCappedAndExpires() {
+        runBatch(1, 500);
+        assertThat(selectPayments(createPermits(1, 200)).refused()).hasSize(1);
+        assertThat(selectPayments(createPermits(1, 300)).started()).hasSize(1);
+
+        fixture.runMillis(1_000);
+        assertThat(selectPayments(createPermits(1, 200)).started()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "5, 20, 20, 10",
+        "5, 120, 120, 10",
+        "5, 20, 45, 20",
+        "5, 20, 150, 40",
+        "36, 20, 20, 20",
+        "60, 20, 20, 40"
+    })
+    void batchIntervalGrowsWithTheVotesAndTheQueueButNotWithTheDistance(
+            int voteCount, int minLatencyMillis, int latencyMillis, int expectedMillis) {
+        runBatch(100, minLatencyMillis);
+        runBatch(100, latencyMillis);
+
+        assertThat(load.computeBatchIntervalMicros(voteCount, fixture.getNowMillis()))
+                .isEqualTo(1_000L * expectedMillis);
+    }
+
+    private void runBatch(int paymentCount, int latencyMillis) {
+        List<Permit> started = selectPayments(createPermits(paymentCount, 300)).started();
+        fixture.runMillis(latencyMillis);
+        for (Permit permit : started) {
+            permit.markCertified();
+            load.finishPayment(permit, fixture.getNowMillis());
+        }
+    }
+
+    private CommitteeLoad.Selection<Permit> selectPayments(List<Permit> waiting) {
+        return load.selectPayments(waiting, permit -> permit, fixture.getNowMillis());
+    }
+
+    private List<Permit> createPermits(int count, int timeoutMillis) {
+        return Stream.generate(() -> fixture.createPermit(merchant, 0, timeoutMillis))
+                .limit(count)
+                .toList();
+    }
+}
