@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.signonce.cluster.Directories;
-import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.ReleaseVersion;
@@ -31,8 +30,8 @@ import org.signonce.testkit.run.WorkerShare;
 import org.signonce.testkit.workload.WorkloadFile;
 
 /**
- * Replaces every node of a cluster of the previous release, one at a time: the roles in the documented order, and the nodes of each in a
- * seeded random order. A terminal of that release pays and cancels taps throughout, and a {@link PaymentIdProbe} reuses payment IDs and reversed spends.
+ * Replaces every node of a cluster of the previous release, one at a time and in a seeded random order.
+ * A terminal of that release pays and cancels taps throughout, and a {@link PaymentIdProbe} reuses payment IDs and reversed spends.
  * Checked benchmark runs add failed taps and conflict probes, as many runs as the upgrade takes.
  */
 class RollingUpgradeTest {
@@ -76,7 +75,7 @@ class RollingUpgradeTest {
                 List<NodeSpec> nodes = new ArrayList<>(cluster.getDeployment().nodes());
                 Collections.shuffle(nodes, new Random(ORDER_SEED));
 
-                Queue<NodeSpec> remainingNodes = new ArrayDeque<>(NodeLayout.sortForUpgrade(nodes));
+                Queue<NodeSpec> remainingNodes = new ArrayDeque<>(nodes);
                 // Each run has a set-up and a drain, so the later ones last as long as the remaining restarts are
                 // expected to take.
                 for (int durationSeconds = FIRST_RUN_SECONDS; !remainingNodes.isEmpty(); ) {

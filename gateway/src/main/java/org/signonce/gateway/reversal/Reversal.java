@@ -68,6 +68,9 @@ final class Reversal {
 
     final Key key;
 
+    /** False if the ledger cannot list the spend, so that only its caller's repetitions bring the coins back. */
+    final boolean isListed;
+
     private final List<Runnable> listeners = new ArrayList<>(0);
     private State state = State.QUEUED;
     private @Nullable SettlementOutcome outcome;
@@ -75,7 +78,8 @@ final class Reversal {
     private long finalMillis = UNMARKED;
     private long marksDeadlineMillis = Long.MIN_VALUE;
 
-    Reversal(Key key) {
+    Reversal(Key key, boolean isListed) {
+        this.isListed = isListed;
         this.key = key;
     }
 
@@ -92,6 +96,11 @@ final class Reversal {
     /** Returns whether the coins are known to be consumed, or held by another spend. */
     boolean isCompleted() {
         return isCompleted;
+    }
+
+    /** Returns whether the answer has to wait until the coins are back. */
+    boolean awaitsReturn() {
+        return !isListed && !isCompleted && outcome != null && outcome.state() == SettlementOutcome.State.VOIDED;
     }
 
     boolean isMarked() {

@@ -33,6 +33,7 @@ import org.signonce.runtime.Environment;
 public final class ReversalService {
     private final Environment environment;
     private final Dependencies dependencies;
+    private final VoidedSpendListMonitor lists;
     private final ReversalTable table;
     private final SpendCompleter completer;
     private final ReversalSubmitter submitter;
@@ -58,6 +59,7 @@ public final class ReversalService {
 
     public ReversalService(Environment environment, Dependencies dependencies) {
         this.environment = environment;
+        this.lists = new VoidedSpendListMonitor(environment, dependencies.ledger);
         this.dependencies = dependencies;
         this.table = new ReversalTable(environment);
         this.completer = new SpendCompleter(environment, dependencies);
@@ -72,6 +74,7 @@ public final class ReversalService {
 
     /** Starts to take voided spends from the ledger. */
     public void start() {
+        lists.start();
         completer.start();
     }
 
@@ -158,7 +161,7 @@ public final class ReversalService {
             Reversal.Key key = new Reversal.Key(spend.signedSpend(), goal);
             Reversal reversal = table.findReversal(key);
             if (reversal == null) {
-                reversal = new Reversal(key);
+                reversal = new Reversal(key, goal == Reversal.Goal.COMPLETION || lists.canList(spend.signedSpend().spend()));
                 submitter.queueReversal(reversal, spend);
             }
             table.putReversal(reversal);
@@ -222,6 +225,12 @@ public final class ReversalService {
                 } else if (reversal.getState() == Reversal.State.DECIDED) {
                     sendAnswer(LedgerOutcomes.UNAVAILABLE);
                 }
+            } else if (reversal.awaitsReturn()) {
+                if (reversal.getState() == Reversal.State.DECIDED) {
+                    // The repetition starts anew, and may find the list.
+                    table.removeReversal(reversal);
+                    sendAnswer(LedgerOutcomes.UNAVAILABLE);
+                }
             } else if (goal != Reversal.Goal.FINALITY
                     || !outcome.isReversed()
                     || reversal.getFinalMillis() <= nowMillis) {
@@ -239,7 +248,7 @@ public final class ReversalService {
 
         void expire() {
             sendAnswer(
-                    reversal.getOutcome() != null && goal == Reversal.Goal.FINALITY
+                    reversal.getOutcome() != null && goal == Reversal.Goal.FINALITY && !reversal.awaitsReturn()
                             ? Reversal.NOT_FINAL
                             : LedgerOutcomes.UNAVAILABLE);
         }

@@ -152,7 +152,12 @@ final class Shop {
     }
 
     Shop(long seed, NetworkScenario scenario) {
-        testbed = new Testbed(seed, _ -> scenario);
+        this(new Testbed(seed, _ -> scenario));
+    }
+
+    /** Starts the servers of {@code testbed}. */
+    Shop(Testbed testbed) {
+        this.testbed = testbed;
         simulation = testbed.simulation;
         new Servers(testbed).start();
         ledger = new BlockingLedger(testbed);
