@@ -161,7 +161,10 @@ public final class ReversalService {
             Reversal.Key key = new Reversal.Key(spend.signedSpend(), goal);
             Reversal reversal = table.findReversal(key);
             if (reversal == null) {
-                reversal = new Reversal(key, goal == Reversal.Goal.COMPLETION || lists.canList(spend.signedSpend().spend()));
+                reversal = new Reversal(
+                        key,
+                        goal == Reversal.Goal.COMPLETION
+                                || lists.canList(spend.signedSpend().spend()));
                 submitter.queueReversal(reversal, spend);
             }
             table.putReversal(reversal);

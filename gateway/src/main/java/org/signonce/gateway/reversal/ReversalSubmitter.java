@@ -110,7 +110,9 @@ final class ReversalSubmitter {
         Map<Item, SignedOperation> operations = new LinkedHashMap<>();
         for (Item item : items) {
             if (!item.isCompletion() && item.outcome.refusal() == null) {
-                Operation operation = item.reversal.isListed ? new Operation.ReverseSigned(item.signedSpend) : new Operation.Reverse(item.signedSpend.spend());
+                Operation operation = item.reversal.isListed
+                        ? new Operation.ReverseSigned(item.signedSpend)
+                        : new Operation.Reverse(item.signedSpend.spend());
                 operations.put(
                         item,
                         SignedOperation.sign(

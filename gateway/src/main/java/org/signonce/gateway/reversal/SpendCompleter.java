@@ -141,7 +141,8 @@ final class SpendCompleter implements CompletionRound.Listener {
     }
 
     private static boolean isAwaited(Reversal reversal, long nowMillis) {
-        return reversal.needsMarks(nowMillis) || ((reversal.key.isCompletion() || reversal.awaitsReturn()) && reversal.hasRequests());
+        return reversal.needsMarks(nowMillis)
+                || ((reversal.key.isCompletion() || reversal.awaitsReturn()) && reversal.hasRequests());
     }
 
     private void scheduleRounds() {

@@ -1,32 +1,22 @@
 package org.signonce.gateway.replication;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.signonce.gateway.SourceMutant;
+import org.signonce.gateway.SourceMutant.Edit;
 
 /**
  * Runs each of the {@link SlipScenarios} twice: the real classes must pass it, and a copy that is compiled with one slip in its source must let
  * two spends win.
  */
 class SlipMutationTest {
-    private static final Path SOURCE_DIRECTORY = Path.of("src/main/java/org/signonce/gateway");
     private static final String MEMBER = "replication/HomeMember.java";
     private static final String REPLICA = "replication/HomeReplica.java";
     private static final String ROUTER = "replication/PaymentIdRouter.java";
@@ -36,8 +26,6 @@ class SlipMutationTest {
 
     @TempDir
     Path outputDirectory;
-
-    record Edit(String file, String original, String replacement) {}
 
     record Slip(String description, String scenario, List<Edit> edits) {
         Slip(String description, String scenario, String file, String original, String replacement) {
@@ -207,68 +195,13 @@ class SlipMutationTest {
 
     @ParameterizedTest
     @MethodSource("listSlips")
-    void scenarioFailsOnlyWithItsSlip(Slip slip) throws IOException {
-        assertThatCode(() -> runScenario(getClass().getClassLoader(), slip.scenario))
+    void scenarioFailsOnlyWithItsSlip(Slip slip) throws Exception {
+        assertThatCode(() -> SourceMutant.runScenario(SlipScenarios.class, slip.scenario))
                 .doesNotThrowAnyException();
 
-        compileMutant(slip);
+        Class<?> mutatedScenarios = new SourceMutant(outputDirectory, slip.edits).reloadClass(SlipScenarios.class);
 
-        assertThatThrownBy(() -> runScenario(new MutantLoader(), slip.scenario))
+        assertThatThrownBy(() -> SourceMutant.runScenario(mutatedScenarios, slip.scenario))
                 .hasMessageContaining(HomeFixture.VIOLATION);
-    }
-
-    private void compileMutant(Slip slip) throws IOException {
-        List<String> arguments = new ArrayList<>(
-                List.of("-proc:none", "-cp", System.getProperty("java.class.path"), "-d", outputDirectory.toString()));
-        for (Edit edit : slip.edits) {
-            Path copy = outputDirectory.resolve(Path.of(edit.file).getFileName());
-            String source = Files.readString(Files.exists(copy) ? copy : SOURCE_DIRECTORY.resolve(edit.file));
-            assertThat(source).containsOnlyOnce(edit.original);
-            Files.writeString(copy, source.replace(edit.original, edit.replacement));
-            arguments.add(copy.toString());
-        }
-        var errors = new ByteArrayOutputStream();
-        int exitCode = ToolProvider.getSystemJavaCompiler().run(null, null, errors, arguments.toArray(String[]::new));
-        assertThat(exitCode).as(errors.toString(StandardCharsets.UTF_8)).isZero();
-    }
-
-    private static void runScenario(ClassLoader loader, String name) throws Throwable {
-        Class<?> type = loader.loadClass(SlipScenarios.class.getName());
-        var constructor = type.getDeclaredConstructor();
-        constructor.setAccessible(true);
-        Method scenario = type.getDeclaredMethod(name);
-        scenario.setAccessible(true);
-        try {
-            scenario.invoke(constructor.newInstance());
-        } catch (InvocationTargetException exception) {
-            throw exception.getCause();
-        }
-    }
-
-    /** Defines the gateway's classes again, and takes those of the mutant from the output directory. */
-    private final class MutantLoader extends ClassLoader {
-        MutantLoader() {
-            super(SlipMutationTest.class.getClassLoader());
-        }
-
-        @Override
-        protected Class<?> loadClass(String name, boolean resolves) throws ClassNotFoundException {
-            if (!name.startsWith("org.signonce.gateway.")) {
-                return super.loadClass(name, resolves);
-            }
-            Class<?> loaded = findLoadedClass(name);
-            if (loaded != null) {
-                return loaded;
-            }
-            String fileName = name.replace('.', '/') + ".class";
-            Path mutated = outputDirectory.resolve(fileName);
-            try (InputStream input =
-                    Files.exists(mutated) ? Files.newInputStream(mutated) : getResourceAsStream(fileName)) {
-                byte[] bytes = input.readAllBytes();
-                return defineClass(name, bytes, 0, bytes.length);
-            } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-            }
-        }
     }
 }
