@@ -25,3 +25,5 @@ The costs last only until the switch. A decision takes two rounds instead of one
 table holds the IDs of all groups, as it does after the switch anyway.
 
 The groups are asked after the own one, not with it. Otherwise a second spend that the own group knows of would take the ID in the others, and the merge would make it contested.
+
+`MidUpgradeDifferentialTest` upgrades two groups of scripted 0.4.0 gateways in random orders. Its mutants ask only the own group, and take one old member's answer for a majority.

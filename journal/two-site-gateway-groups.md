@@ -20,3 +20,5 @@ it always does, and the acceptance waits for its release. That adds no call. Gro
 The cost is the ledger's latency in each payment while the west's gateway is down, and that this gateway and a ledger partition must not be down together.
 
 The test of a cut-off site had killed only the west's gateway, and so had pinned the fault. It now stops the ledger too, as an isolation does.
+
+`TwoSiteDifferentialTest` compares a group under random faults with the list of its accepted payments. One mutant assumes the receipt and loses a payment, and the other never gets one and refuses.
