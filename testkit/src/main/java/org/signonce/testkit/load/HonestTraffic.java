@@ -29,7 +29,7 @@ public final class HonestTraffic implements AutoCloseable {
     public void prepare(BenchOptions options) throws InterruptedException {
         TrafficSpec traffic = context.getWorkload().traffic();
         LoadLayout layout = LoadLayout.compute(
-                traffic,
+                context.getWorkload(),
                 context.getShare(),
                 context.getCluster().getDeployment().listNodes(Role.GATEWAY).size(),
                 getFileDescriptorLimit(),

@@ -2,6 +2,7 @@ package org.signonce.testkit.load;
 
 import org.signonce.testkit.run.WorkerShare;
 import org.signonce.testkit.workload.TrafficSpec;
+import org.signonce.testkit.workload.Workload;
 
 /** How one worker divides its traffic among processes, each with the same number of load threads. */
 record LoadLayout(int processCount, int threadsPerProcess) {
@@ -11,12 +12,19 @@ record LoadLayout(int processCount, int threadsPerProcess) {
     private static final double MAX_RATE_PER_SEPARATE_THREAD = 4_000;
     private static final int MIN_WALLETS_PER_THREAD = 100;
 
+    /**
+     * Applies if a fault can make all terminals connect again within a few seconds. Their handshakes would block a shared thread, and
+     * with it the taps of the other terminals.
+     */
+    private static final int MAX_RECONNECTING_TERMINALS_PER_THREAD = 1_000;
+
     /** The share of the file descriptor limit that terminals may use. The rest is for files and closing sockets. */
     private static final double SOCKET_SHARE = 0.85;
 
     /** Each terminal may connect to every gateway, and no process may exceed {@code fileDescriptorLimit}. */
     static LoadLayout compute(
-            TrafficSpec traffic, WorkerShare worker, int gatewayCount, long fileDescriptorLimit, int coreCount) {
+            Workload workload, WorkerShare worker, int gatewayCount, long fileDescriptorLimit, int coreCount) {
+        TrafficSpec traffic = workload.traffic();
         boolean areSeparate = traffic.terminals().areSeparate();
         int terminalCount = worker.divideCount(traffic.terminals().count());
         int maxThreadCount = Math.clamp(
@@ -34,9 +42,13 @@ record LoadLayout(int processCount, int threadsPerProcess) {
         double ratePerThread = areSeparate
                 ? MAX_RATE_PER_SEPARATE_THREAD / traffic.bursts().rateMultiplier()
                 : MAX_RATE_PER_SHARED_THREAD;
+        boolean mayReconnect = workload.faults().hasNodeFaults()
+                || !traffic.terminals().reconnections().isEmpty();
         // A single worker usually shares its machine with the cluster.
         int neededCount = Math.clamp(
-                (long) Math.ceil(traffic.findMaxRatePerSecond() / worker.count() / ratePerThread),
+                Math.max(
+                        (long) Math.ceil(traffic.findMaxRatePerSecond() / worker.count() / ratePerThread),
+                        mayReconnect ? Math.ceilDiv(terminalCount, MAX_RECONNECTING_TERMINALS_PER_THREAD) : 0),
                 1,
                 Math.ceilDiv(coreCount, worker.count() > 1 ? 1 : 2));
         int threadCount = traffic.loadThreads() > 0 ? traffic.loadThreads() : neededCount;

@@ -30,11 +30,22 @@ class LoadLayoutTest {
         assertThatThrownBy(() -> computeLayout(14_000, 1_000, 64)).hasMessageContaining("file descriptor limit is 64");
     }
 
+    @Test
+    void terminalsThatMayReconnectGetOneThreadPerThousand() {
+        Workload workload = WorkloadFile.parse("test", """
+                {"traffic": {"terminals": {"count": 14000}},
+                 "faults": {"timed": [{"at_seconds": 1, "fault": {"type": "kill", "role": "gateway"}}]}}
+                """, new WorkloadFile.Overrides(1_000.0, null, null));
+
+        assertThat(LoadLayout.compute(workload, new WorkerShare(0, 1), 3, 1 << 20, 32))
+                .isEqualTo(new LoadLayout(1, 14));
+    }
+
     private static LoadLayout computeLayout(int terminalCount, double ratePerSecond, long fileDescriptorLimit) {
         Workload workload = WorkloadFile.parse(
                 "test",
                 "{\"traffic\": {\"terminals\": {\"count\": %d}}}".formatted(terminalCount),
                 new WorkloadFile.Overrides(ratePerSecond, null, null));
-        return LoadLayout.compute(workload.traffic(), new WorkerShare(0, 1), 3, fileDescriptorLimit, 32);
+        return LoadLayout.compute(workload, new WorkerShare(0, 1), 3, fileDescriptorLimit, 32);
     }
 }
