@@ -18,3 +18,5 @@ A gateway's profile in the second run was flat: socket writes 12%, TLS 9%, valid
 
 Accepting on an I/O thread let handshakes overflow the accept queue in a mass reconnection, so the event loop accepted; now [a thread of its own](capacity-on-separate-gates.md#one-accept-per-poll) does. It refuses
 connections near the limit of file descriptors, which the logs need too.
+
+The pacing described here was [replaced](wake-ups.md): only the sockets of terminals are polled at intervals now.

@@ -31,7 +31,7 @@ public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final String DIRECTORY_NAME = "warm-up";
 
-    /** Enough for the code of a payment to reach the optimizing compiler. That of a batch only needs the first compiler. */
+    /** Enough for the code of a payment to reach the optimizing compiler. That of a batch follows under real load. */
     private static final int PAYMENT_COUNT = 16_000;
 
     /** Large rounds share the cost of messages and commits. Small ones keep the compiler from assuming large batches. */
