@@ -102,9 +102,10 @@ public final class LedgerBenchmark {
                 List.of(),
                 List.of(keys.committee),
                 List.of(new NetworkDirectory.LedgerPartition(findFreeEndpoint(), findFreeEndpoint())),
-                List.of(),
+                List.of(new NetworkDirectory.GatewayGroup(List.of(findFreeEndpoint()))),
                 List.of());
-        clientEnvironment = ProductionEnvironment.builder("client", directory).build();
+        // With the certificate of a gateway's organization, its bundles are verified in groups of any size.
+        clientEnvironment = ProductionEnvironment.builder("client", directory).setIdentity(authority.issue("client")).build();
         client = new LedgerClient(clientEnvironment, directory, Duration.ofMinutes(10));
     }
 

@@ -170,10 +170,18 @@ public final class Partition {
     /** Loads, as far as possible, what {@code commands} would read in the current state. */
     void prefetch(List<Command> commands, Consumer<ReadSet> callback) {
         ReadSet readSet = createReadSet();
+        List<Command> pending = new ArrayList<>(commands);
         commandLoader.compute(
                 readSet,
                 () -> {
-                    DataNotLoaded.forEach(commands, state::prefetch);
+                    List<Command> round = List.copyOf(pending);
+                    pending.clear();
+                    // Only the commands that miss are repeated.
+                    DataNotLoaded.forEach(round, command -> {
+                        pending.add(command);
+                        state.prefetch(command);
+                        pending.removeLast();
+                    });
                     return readSet;
                 },
                 result -> callback.accept(result instanceof CallResult.Success<ReadSet> ? readSet : createReadSet()));
