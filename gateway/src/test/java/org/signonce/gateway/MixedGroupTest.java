@@ -2,15 +2,19 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.storage.RecordLog;
@@ -70,6 +74,30 @@ class MixedGroupTest {
         fixture.runBatches(1);
 
         assertThat(outcomes).containsExactly(PaymentOutcome.PENDING, PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void outboxHoldsCompactBundlesOnlyOnceEveryGatewayIsUpgraded() {
+        Set<Boolean> compactFlags = new HashSet<>();
+        fixture.simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES)) {
+                compactFlags.add(CertificateBundle.isCompact(message.decodeRequest(LedgerMethods.SUBMIT_CERTIFICATES)));
+            }
+        });
+        startMixedGroup(_ -> {});
+        assertThat(fixture.submitPayment(first)).isEqualTo(PaymentOutcome.ACCEPTED);
+        for (int index = 1; index < 3; index++) {
+            fixture.restartGateway(index, true);
+            fixture.runBatches(3);
+        }
+        assertThat(compactFlags).containsExactly(false);
+
+        Payment second = payer.signPayment();
+        assertThat(fixture.submitPayment(second)).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(2);
+
+        assertThat(compactFlags).contains(true);
+        assertThat(fixture.getSpendStatus(second).certificate()).isNotNull();
     }
 
     @Test

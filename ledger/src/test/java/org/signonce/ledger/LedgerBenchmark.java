@@ -105,7 +105,9 @@ public final class LedgerBenchmark {
                 List.of(new NetworkDirectory.GatewayGroup(List.of(findFreeEndpoint()))),
                 List.of());
         // With the certificate of a gateway's organization, its bundles are verified in groups of any size.
-        clientEnvironment = ProductionEnvironment.builder("client", directory).setIdentity(authority.issue("client")).build();
+        clientEnvironment = ProductionEnvironment.builder("client", directory)
+                .setIdentity(authority.issue("client"))
+                .build();
         client = new LedgerClient(clientEnvironment, directory, Duration.ofMinutes(10));
     }
 

@@ -53,6 +53,23 @@ class LedgerOverloadTest {
     }
 
     @Test
+    void backlogOfCertificatesOccupiesTwoWorkers() {
+        ledger.getPrimary(partition).setOffloadLatency(new DelayRange(Duration.ofSeconds(1), Duration.ofSeconds(1)));
+        List<Decision> decisions = new ArrayList<>();
+        for (int offset = 0; offset < 4; offset++) {
+            ledger.acquirerClient.submitCertificates(
+                    List.of(ledger.certify(ledger.createSpend(lock, offset, 1, merchant))),
+                    result -> decisions.addAll(result.getOrThrow()));
+            ledger.simulation.runFor(Duration.ofMillis(200));
+        }
+
+        ledger.simulation.runFor(Duration.ofMillis(1_100));
+        assertThat(decisions).hasSize(2);
+        ledger.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(decisions).hasSize(4).extracting(Decision::outcome).containsOnly(Outcome.SETTLED);
+    }
+
+    @Test
     void floodOfLongPollsIsBoundedAndEndsByItself() {
         for (int count = 0; count < 1000; count++) {
             abusiveClient.pollEvidence(partition, Long.MAX_VALUE, this::recordError);

@@ -2,14 +2,18 @@ package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.Payee;
@@ -50,6 +54,40 @@ class LedgerReversalTest {
         assertThat(reverse(merchant)).isEqualTo(reversal);
         assertThat(refund(1).outcome()).isEqualTo(Outcome.NOT_SETTLED);
         assertBalances(280, 0);
+    }
+
+    /** The ledger skips the lookup above a lock's highest reversed spend, which it knows only until a restart. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5})
+    void certificateIsReturnedExactlyIfItsReversalCameFirstInAnyOrderAndThroughRestarts(long seed) {
+        var random = new Random(seed);
+        List<SignedSpend> unsettled = new ArrayList<>();
+        Set<SignedSpend> reversed = new HashSet<>();
+        for (int offset = 0; offset < 80; offset++) {
+            unsettled.add(ledger.createSpend(lock, offset, 1, merchant));
+            SignedSpend candidate = unsettled.get(random.nextInt(unsettled.size()));
+            if (random.nextInt(4) == 0) {
+                assertThat(ledger.submit(new Operation.Reverse(candidate.spend()), merchant)
+                                .outcome())
+                        .isEqualTo(Outcome.VOIDED);
+                reversed.add(candidate);
+            }
+            if (random.nextInt(25) == 0) {
+                ledger.awaitConfirmed(ledger.getSealedHeight() + 2);
+                ledger.restartAll();
+            }
+            if (random.nextInt(4) == 0) {
+                List<SignedSpend> bundle =
+                        unsettled.stream().filter(_ -> random.nextInt(4) > 0).toList();
+                unsettled.removeAll(bundle);
+                assertThat(ledger.submit(bundle.stream().map(ledger::certify).toList()).stream()
+                                .map(Decision::outcome)
+                                .toList())
+                        .isEqualTo(bundle.stream()
+                                .map(spend -> reversed.contains(spend) ? Outcome.RETURNED : Outcome.SETTLED)
+                                .toList());
+            }
+        }
     }
 
     @Test
