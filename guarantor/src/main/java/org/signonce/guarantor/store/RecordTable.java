@@ -222,12 +222,15 @@ public final class RecordTable {
     void addLocks(LogEntry.Page page, Predicate<LockKey> isSelected) {
         switch (page) {
             case LogEntry.ClosedLocks _ -> closedLocks.addChunks(page.content());
-            case LogEntry.Locks locks ->
+            case LogEntry.Locks locks -> {
+                List<PageLock> selected = new ArrayList<>();
                 PageLock.forEachLock(context.networkId, locks, lock -> {
                     if (isSelected.test(lock.key())) {
-                        getOrCreateSegment(lock.key()).addLock(lock);
+                        selected.add(lock);
                     }
                 });
+                prefetcher.forEach(selected, PageLock::key, lock -> getOrCreateSegment(lock.key()).addLock(lock));
+            }
         }
     }
 

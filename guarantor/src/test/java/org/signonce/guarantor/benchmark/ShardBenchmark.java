@@ -17,7 +17,8 @@ import org.signonce.runtime.production.ProductionEnvironment;
 /**
  * Times votes, a move, a split, a merge, a failover and a restart of one shard of three members under load.
  *
- * <p>Arguments: {@code DATA_DIRECTORY LOCK_COUNT RECORDS_PER_LOCK VOTES_PER_SECOND BATCH_SIZE}. The directory must not exist.
+ * <p>Arguments: {@code DATA_DIRECTORY LOCK_COUNT RECORDS_PER_LOCK VOTES_PER_SECOND BATCH_SIZE IN_PHASE}. The directory must not exist.
+ * {@code IN_PHASE} is 1 if the three gateways send at the same instants, and 0 if they take turns.
  */
 public final class ShardBenchmark {
     private static final Duration WARM_UP = Duration.ofSeconds(30);
@@ -41,7 +42,7 @@ public final class ShardBenchmark {
                 environment -> prefill(environment, network.networkId, values[0], values[1]))) {
             operator.reconfigure(
                     ReconfigurationPlan.createFailover(operator.getShards().getFirst(), List.of("n0", "n1", "n2")));
-            try (VoteLoad load = new VoteLoad(network, operator.getDirectory(), values[2], values[3])) {
+            try (VoteLoad load = new VoteLoad(network, operator.getDirectory(), values[2], values[3], values[4] == 1)) {
                 ShardBenchmark benchmark = new ShardBenchmark(operator, load);
                 Thread.sleep(WARM_UP);
                 for (int round = 0; round < 3; round++) {

@@ -2,6 +2,7 @@ package org.signonce.guarantor.benchmark;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,13 +22,16 @@ import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.MerkleTree;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
 
-/** Signs and sends batches of payments at a fixed rate, from a batch of a million locks, and records their latency. */
+/** Signs and sends batches of payments from three gateways at a fixed rate, from a batch of a million locks, and records their latency. */
 final class VoteLoad implements AutoCloseable {
     private static final int TREE_LEAF_COUNT = 1 << 20;
     private static final int WALLET_COUNT = 100_000;
+    private static final int GATEWAY_COUNT = 3;
     private static final long SPEND_AMOUNT = 280;
 
     /** The results since the previous sample. {@code cpuNanos} is the time of the load's own threads. */
@@ -42,14 +46,14 @@ final class VoteLoad implements AutoCloseable {
     private final List<ProvenLock> locks;
     private final long[] nextOffsets = new long[WALLET_COUNT];
     private final ProductionEnvironment environment;
-    private final GuarantorClient client;
+    private final List<GuarantorClient> clients;
     private final Thread signer;
     private final List<Long> latenciesNanos = new ArrayList<>();
     private long voteCount;
     private long refusalCount;
     private long sampledCpuNanos;
 
-    VoteLoad(TestNetwork network, NetworkDirectory directory, int votesPerSecond, int batchSize) {
+    VoteLoad(TestNetwork network, NetworkDirectory directory, int votesPerSecond, int batchSize, boolean isInPhase) {
         this.network = network;
         owners = Stream.generate(network::createKey).limit(WALLET_COUNT).toList();
         long fallbackTimeMillis = TestNetwork.GENESIS_TIME_MILLIS + network.parameters.lockLifetimeMillis();
@@ -70,10 +74,10 @@ final class VoteLoad implements AutoCloseable {
                         new ProvenLock(unproven.get(index), new LockProof.BatchInclusion(tree.getPath(index), header)))
                 .toList();
         environment = ProductionEnvironment.builder("load", directory).build();
-        client = new GuarantorClient(environment, directory);
+        clients = Stream.generate(() -> new GuarantorClient(createGatewayEnvironment(), directory)).limit(GATEWAY_COUNT).toList();
         signer = Thread.ofPlatform()
                 .daemon()
-                .start(() -> sendBatches(batchSize, batchSize * 1_000_000_000L / votesPerSecond));
+                .start(() -> sendBatches(batchSize, isInPhase ? GATEWAY_COUNT : 1, batchSize * 1_000_000_000L / votesPerSecond));
     }
 
     Sample takeSample() {
@@ -96,19 +100,32 @@ final class VoteLoad implements AutoCloseable {
         environment.close();
     }
 
-    private void sendBatches(int batchSize, long intervalNanos) {
+    /** Returns the load's environment with connections of its own. */
+    private Environment createGatewayEnvironment() {
+        Network connections = environment.createClientNetwork().getNetwork();
+        return (Environment) Proxy.newProxyInstance(
+                Environment.class.getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) -> method.getName().equals("getNetwork") ? connections : method.invoke(environment, arguments));
+    }
+
+    /** Sends {@code simultaneousCount} batches at a time, and one for each {@code intervalNanos} on average. */
+    private void sendBatches(int batchSize, int simultaneousCount, long intervalNanos) {
         long sendNanos = System.nanoTime();
+        int requestCount = 0;
         while (!environment.isStopped()) {
-            List<Payment> batch =
-                    Stream.generate(this::createPayment).limit(batchSize).toList();
-            sendNanos = Math.max(sendNanos + intervalNanos, System.nanoTime());
+            List<List<Payment>> batches = Stream.generate(() -> Stream.generate(this::createPayment).limit(batchSize).toList()).limit(simultaneousCount).toList();
+            sendNanos = Math.max(sendNanos + simultaneousCount * intervalNanos, System.nanoTime());
             LockSupport.parkNanos(sendNanos - System.nanoTime());
             long startNanos = System.nanoTime();
-            environment.execute(() -> client.requestVotes(
+            for (List<Payment> batch : batches) {
+GuarantorClient client = clients.get(requestCount++ % GATEWAY_COUNT);
+ environment.execute(() -> client.requestVotes(
                     network.committee.operators().getFirst(),
                     batch,
                     Duration.ofSeconds(1),
                     outcomes -> recordOutcomes(outcomes, startNanos)));
+}
         }
     }
 
