@@ -1,6 +1,6 @@
 # A failover with millions of locks takes longer than 5 s
 
-**Shown by** `ControllerTest.signsAgainWithinFiveSecondsIfTheCopyIsLong`, an expected failure. The bug is open.
+**Shown by** `ControllerTest.signsAgainWithinFiveSecondsIfTheCopyIsLong`, which was an expected failure. [Standby copies](standby-copies.md) fixed it later.
 
 **Cause.** A shard signs again only when its new third member has copied every record. The committee's other operators vote meanwhile.
 

@@ -229,7 +229,10 @@ public final class RecordTable {
                         selected.add(lock);
                     }
                 });
-                prefetcher.forEach(selected, PageLock::key, lock -> getOrCreateSegment(lock.key()).addLock(lock));
+                prefetcher.forEach(
+                        selected,
+                        PageLock::key,
+                        lock -> getOrCreateSegment(lock.key()).addLock(lock));
             }
         }
     }

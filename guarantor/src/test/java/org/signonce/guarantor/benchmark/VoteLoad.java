@@ -23,9 +23,9 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.MerkleTree;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.Network;
 
 /** Signs and sends batches of payments from three gateways at a fixed rate, from a batch of a million locks, and records their latency. */
 final class VoteLoad implements AutoCloseable {
@@ -74,10 +74,13 @@ final class VoteLoad implements AutoCloseable {
                         new ProvenLock(unproven.get(index), new LockProof.BatchInclusion(tree.getPath(index), header)))
                 .toList();
         environment = ProductionEnvironment.builder("load", directory).build();
-        clients = Stream.generate(() -> new GuarantorClient(createGatewayEnvironment(), directory)).limit(GATEWAY_COUNT).toList();
+        clients = Stream.generate(() -> new GuarantorClient(createGatewayEnvironment(), directory))
+                .limit(GATEWAY_COUNT)
+                .toList();
         signer = Thread.ofPlatform()
                 .daemon()
-                .start(() -> sendBatches(batchSize, isInPhase ? GATEWAY_COUNT : 1, batchSize * 1_000_000_000L / votesPerSecond));
+                .start(() -> sendBatches(
+                        batchSize, isInPhase ? GATEWAY_COUNT : 1, batchSize * 1_000_000_000L / votesPerSecond));
     }
 
     Sample takeSample() {
@@ -106,7 +109,8 @@ final class VoteLoad implements AutoCloseable {
         return (Environment) Proxy.newProxyInstance(
                 Environment.class.getClassLoader(),
                 new Class<?>[] {Environment.class},
-                (_, method, arguments) -> method.getName().equals("getNetwork") ? connections : method.invoke(environment, arguments));
+                (_, method, arguments) ->
+                        method.getName().equals("getNetwork") ? connections : method.invoke(environment, arguments));
     }
 
     /** Sends {@code simultaneousCount} batches at a time, and one for each {@code intervalNanos} on average. */
@@ -114,18 +118,22 @@ final class VoteLoad implements AutoCloseable {
         long sendNanos = System.nanoTime();
         int requestCount = 0;
         while (!environment.isStopped()) {
-            List<List<Payment>> batches = Stream.generate(() -> Stream.generate(this::createPayment).limit(batchSize).toList()).limit(simultaneousCount).toList();
+            List<List<Payment>> batches = Stream.generate(() -> Stream.generate(this::createPayment)
+                            .limit(batchSize)
+                            .toList())
+                    .limit(simultaneousCount)
+                    .toList();
             sendNanos = Math.max(sendNanos + simultaneousCount * intervalNanos, System.nanoTime());
             LockSupport.parkNanos(sendNanos - System.nanoTime());
             long startNanos = System.nanoTime();
             for (List<Payment> batch : batches) {
-GuarantorClient client = clients.get(requestCount++ % GATEWAY_COUNT);
- environment.execute(() -> client.requestVotes(
-                    network.committee.operators().getFirst(),
-                    batch,
-                    Duration.ofSeconds(1),
-                    outcomes -> recordOutcomes(outcomes, startNanos)));
-}
+                GuarantorClient client = clients.get(requestCount++ % GATEWAY_COUNT);
+                environment.execute(() -> client.requestVotes(
+                        network.committee.operators().getFirst(),
+                        batch,
+                        Duration.ofSeconds(1),
+                        outcomes -> recordOutcomes(outcomes, startNanos)));
+            }
         }
     }
 
