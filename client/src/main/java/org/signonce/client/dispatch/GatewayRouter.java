@@ -242,6 +242,12 @@ public final class GatewayRouter {
         return Objects.requireNonNull(links.get(gateway));
     }
 
+    /** Returns the links that the attempts for {@code partitionKey} use while none has failed. Their number does not grow with the lanes. */
+    List<GatewayLink> listAttemptLinks(long partitionKey) {
+        List<GatewayLink> sorted = sortKeptLinks(directory.getRangeIndex(partitionKey, laneLinks.size()));
+        return sorted.subList(0, Math.min(RETRY_GATEWAYS, sorted.size()));
+    }
+
     List<GatewayLink> listKeptLinks() {
         return orderedLinks.subList(0, countKeptLinks());
     }

@@ -64,6 +64,25 @@ class GatewayRouterTest {
     }
 
     @Test
+    void aTapWithoutAnAnswerCausesThreeProbesAtAnyLaneCount() {
+        DispatchFixture fixture = connectToThreeSites(1, 12);
+        fixture.runMillis(10);
+        fixture.endpoints.forEach(gateway -> fixture.getMachine(gateway).pause());
+        List<Endpoint> probed = new ArrayList<>();
+        fixture.simulation.getNetwork().addObserver(message -> {
+            if (message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
+                    && message.decodeRequest(GatewayMethods.SUBMIT_PAYMENTS).isEmpty()) {
+                probed.add(message.destination());
+            }
+        });
+
+        dispatchPayment(fixture);
+        fixture.runMillis(1_000);
+
+        assertThat(probed).hasSize(3);
+    }
+
+    @Test
     void aLostSiteNeedsNoNewConnection() {
         DispatchFixture fixture = connectToThreeSites(1, 6);
         List<Endpoint> kept = listKeptGateways(fixture);
@@ -133,6 +152,7 @@ class GatewayRouterTest {
         fixture.runMillis(10);
         kept.forEach(gateway -> fixture.getMachine(gateway).pause());
 
+        dispatchPayment(fixture);
         dispatchPayment(fixture);
         fixture.runMillis(3_000);
         assertThat(fixture.router.selectGateway(0, kept)).isNull();
