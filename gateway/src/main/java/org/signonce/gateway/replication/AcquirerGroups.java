@@ -27,6 +27,12 @@ public record AcquirerGroups(List<List<Endpoint>> groups, Endpoint self) {
                 .orElseThrow(() -> new IllegalArgumentException(self + " is in none of the gateway groups"));
     }
 
+    /** Returns whether this gateway's lane shares a key with the range {@code rangeIndex} of {@code rangeCount} equal ones. */
+    public boolean overlapsOwnLane(int rangeIndex, int rangeCount) {
+        int lane = getOwnIndex();
+        return rangeIndex * getGroupCount() < (lane + 1) * rangeCount && lane * rangeCount < (rangeIndex + 1) * getGroupCount();
+    }
+
     public GroupMembership getMembership() {
         List<Endpoint> members = groups.get(getOwnIndex());
         return new GroupMembership(members, members.indexOf(self));

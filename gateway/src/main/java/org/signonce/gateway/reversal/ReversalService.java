@@ -1,5 +1,6 @@
 package org.signonce.gateway.reversal;
 
+import org.signonce.gateway.replication.AcquirerGroups;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,7 @@ public final class ReversalService {
      */
     public record Dependencies(
             NetworkId networkId,
+            AcquirerGroups groups,
             Authorizer authorizer,
             Supplier<SigningKey> reversalKey,
             LedgerClient ledger,

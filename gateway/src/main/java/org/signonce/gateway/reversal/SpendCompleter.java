@@ -1,5 +1,7 @@
 package org.signonce.gateway.reversal;
 
+import java.util.stream.Stream;
+import java.util.function.IntPredicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,13 +57,18 @@ final class SpendCompleter implements CompletionRound.Listener {
         roundContext = new CompletionRound.Context(
                 environment, dependencies.receiver(), ledger, dependencies.releases(), budget);
         routing = ledger.getRouting();
-        pollers = IntStream.range(0, routing.getPartitionCount())
-                .mapToObj(partition -> new VoidedSpendPoller(environment, ledger, partition, this))
+        int partitionCount = routing.getPartitionCount();
+        IntPredicate isOwnPartition = partition -> dependencies.groups().overlapsOwnLane(partition, partitionCount);
+        // The other lanes' partitions share one's polls, so that the polls and rounds of a partition do not grow with the lanes.
+        Duration otherInterval = VoidedSpendPoller.POLL_INTERVAL.multipliedBy(
+                IntStream.range(0, partitionCount).filter(isOwnPartition.negate()).count());
+        pollers = IntStream.range(0, partitionCount)
+                .mapToObj(partition -> new VoidedSpendPoller(environment, ledger, partition, isOwnPartition.test(partition) ? VoidedSpendPoller.POLL_INTERVAL : otherInterval, this))
                 .toList();
     }
 
     void start() {
-        pollers.forEach(VoidedSpendPoller::pollPeriodically);
+        pollers.forEach(VoidedSpendPoller::start);
     }
 
     int countListedSpends() {
@@ -85,8 +92,11 @@ final class SpendCompleter implements CompletionRound.Listener {
 
     /** Returns the next query of a poller. The partitions that have a backlog share the budget. */
     VoidedSpendQuery createQuery(boolean hasBacklog, List<VoidedSpendQuery.Failure> failures) {
-        int count = budget.computeCount(
-                VoidedSpendPoller.POLL_INTERVAL.dividedBy(hasBacklog ? countBacklogs() : pollers.size()));
+        double weight = pollers.stream()
+                .filter(poller -> !hasBacklog || poller.getLastPage().hasBacklog())
+                .mapToDouble(VoidedSpendPoller::getWeight)
+                .sum();
+        int count = budget.computeCount(Duration.ofNanos((long) (VoidedSpendPoller.POLL_INTERVAL.toNanos() / Math.max(1, weight))));
         return new VoidedSpendQuery(
                 dependencies.reversalKey().get().getPublicKey(),
                 Math.min(count, VoidedSpendPage.MAX_SPENDS),
@@ -101,7 +111,7 @@ final class SpendCompleter implements CompletionRound.Listener {
                         .mapToLong(poller -> poller.getLastPage().backlogMillis())
                         .max()
                         .orElse(0),
-                pollers.stream().anyMatch(poller -> poller.getLastPage().isCongested()));
+                streamFreshPages().anyMatch(VoidedSpendPage::isCongested));
         startRounds(page.spends().stream()
                 .map(spend -> new CompletionRound.Item(new ReversedSpend(spend, List.of()), null))
                 .toList());
@@ -134,10 +144,13 @@ final class SpendCompleter implements CompletionRound.Listener {
         reachesQuorum = hasQuorum;
     }
 
+    /** The pages of a partition that is polled less often may be seconds old. */
+    private Stream<VoidedSpendPage> streamFreshPages() {
+        return pollers.stream().filter(poller -> poller.getWeight() == 1).map(VoidedSpendPoller::getLastPage);
+    }
+
     private int countBacklogs() {
-        return (int) pollers.stream()
-                .filter(poller -> poller.getLastPage().hasBacklog())
-                .count();
+        return (int) streamFreshPages().filter(VoidedSpendPage::hasBacklog).count();
     }
 
     private static boolean isAwaited(Reversal reversal, long nowMillis) {

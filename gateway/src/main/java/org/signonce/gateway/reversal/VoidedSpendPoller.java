@@ -18,15 +18,31 @@ final class VoidedSpendPoller {
     private final Environment environment;
     private final LedgerClient ledger;
     private final int partition;
+    private final Duration interval;
     private final SpendCompleter completer;
     private final List<VoidedSpendQuery.Failure> failures = new ArrayList<>();
     private VoidedSpendPage lastPage = new VoidedSpendPage(List.of(), 0, 0, false);
 
-    VoidedSpendPoller(Environment environment, LedgerClient ledger, int partition, SpendCompleter completer) {
+    VoidedSpendPoller(Environment environment, LedgerClient ledger, int partition, Duration interval, SpendCompleter completer) {
         this.environment = environment;
         this.ledger = ledger;
         this.partition = partition;
+        this.interval = interval;
         this.completer = completer;
+    }
+
+    /** Returns the share of the polls that this partition gets, relative to one of the gateway's own lane. */
+    double getWeight() {
+        return (double) POLL_INTERVAL.toMillis() / interval.toMillis();
+    }
+
+    void start() {
+        if (interval.equals(POLL_INTERVAL)) {
+            pollPeriodically();
+        } else {
+            environment.schedule(
+                    Duration.ofMillis(environment.getRandom().nextLong(interval.toMillis())), this::pollPeriodically);
+        }
     }
 
     /** Returns the partition's last answer. After a failed query, it keeps only its {@code listedCount}. */
@@ -41,7 +57,7 @@ final class VoidedSpendPoller {
         }
     }
 
-    void pollPeriodically() {
+    private void pollPeriodically() {
         VoidedSpendQuery query = completer.createQuery(lastPage.hasBacklog(), failures);
         failures.clear();
         long startMillis = environment.getMonotonicMillis();
@@ -51,7 +67,7 @@ final class VoidedSpendPoller {
                     : new VoidedSpendPage(List.of(), lastPage.listedCount(), 0, false);
             completer.handlePage(lastPage);
             // A slow ledger must not lower the rate of returns.
-            Duration delay = POLL_INTERVAL.minusMillis(environment.getMonotonicMillis() - startMillis);
+            Duration delay = interval.minusMillis(environment.getMonotonicMillis() - startMillis);
             environment.schedule(delay.isNegative() ? Duration.ZERO : delay, this::pollPeriodically);
         });
     }
