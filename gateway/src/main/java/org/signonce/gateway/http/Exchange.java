@@ -28,7 +28,6 @@ import java.time.Instant;
 import java.util.Date;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.payment.PaymentOrigin;
-import org.signonce.gateway.payment.PaymentTimeline;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.production.NettyChannels;
@@ -73,7 +72,7 @@ final class Exchange {
     private boolean isStreaming;
     private boolean isHead;
     private @Nullable String allowedMethods;
-    private @Nullable PaymentTimeline timeline;
+    private @Nullable String serverTiming;
     private HttpVersion requestVersion = HttpVersion.HTTP_1_1;
 
     Exchange(Channel channel, HttpConnection connection, long arrivalNanos, boolean keepsAlive) {
@@ -111,8 +110,8 @@ final class Exchange {
     }
 
     /** Sets the stages that the response reports. For a batch, they are those of the last payment to end. */
-    void setTimeline(PaymentTimeline timeline) {
-        this.timeline = timeline;
+    void setServerTiming(String serverTiming) {
+        this.serverTiming = serverTiming;
     }
 
     void sendJson(Object body) {
@@ -183,8 +182,8 @@ final class Exchange {
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
                 .set(REQUEST_ID_HEADER, PaymentOrigin.formatRequestId(getConnectionId(), arrivalNanos));
-        if (timeline != null) {
-            response.headers().set(SERVER_TIMING_HEADER, timeline.formatServerTiming());
+        if (serverTiming != null) {
+            response.headers().set(SERVER_TIMING_HEADER, serverTiming);
         }
         if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");

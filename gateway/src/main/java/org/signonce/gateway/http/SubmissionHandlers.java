@@ -194,7 +194,12 @@ final class SubmissionHandlers {
                 new PaymentListener() {
                     @Override
                     public void onTimeline(PaymentTimeline timeline) {
-                        exchange.setTimeline(timeline);
+                        onServerTiming(timeline.formatServerTiming());
+                    }
+
+                    @Override
+                    public void onServerTiming(String serverTiming) {
+                        exchange.setServerTiming(serverTiming);
                     }
 
                     @Override

@@ -63,10 +63,16 @@ public final class LaneMethods {
         UNAVAILABLE
     }
 
-    /** Unlike the replies to clients, it encodes the {@linkplain PaymentOutcome#reason reasons} of pending outcomes. */
+    /**
+     * Unlike the replies to clients, it encodes the {@linkplain PaymentOutcome#reason reasons} of pending outcomes.
+     *
+     * @param serverTiming the stages of the last admitted payment to end, or an empty string
+     */
     @SuppressWarnings("EnumOrdinal")
-    public record ForwardReply(List<PaymentOutcome> outcomes, int admitPercent, GatewayState state)
+    public record ForwardReply(List<PaymentOutcome> outcomes, int admitPercent, GatewayState state, String serverTiming)
             implements Encodable {
+        private static final int MAX_TIMING_BYTES = 1024;
+
         public ForwardReply {
             outcomes = List.copyOf(outcomes);
             Arguments.requireInRange("admitPercent", admitPercent, 1, AdvisedOutcomes.ADMIT_ALL);
@@ -76,13 +82,13 @@ public final class LaneMethods {
             return new ForwardReply(
                     reader.readList("batch size", GatewayMethods.MAX_BATCH_SIZE, ForwardReply::readOutcome),
                     reader.readBoundedInt("admitPercent", AdvisedOutcomes.ADMIT_ALL),
-                    GatewayState.values()[reader.readBoundedInt("gateway state", GatewayState.values().length - 1)]);
+                    GatewayState.values()[reader.readBoundedInt("gateway state", GatewayState.values().length - 1)], reader.readString("server timing", MAX_TIMING_BYTES));
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeList(outcomes, ForwardReply::writeOutcome);
-            writer.writeVarint(admitPercent).writeVarint(state.ordinal());
+            writer.writeVarint(admitPercent).writeVarint(state.ordinal()).writeString(serverTiming);
         }
 
         private static PaymentOutcome readOutcome(ByteReader reader) {

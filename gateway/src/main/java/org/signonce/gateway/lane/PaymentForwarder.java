@@ -343,6 +343,9 @@ public final class PaymentForwarder {
                     forward.mayBeSettled = true;
                     addForward(forward);
                 } else {
+                    if (!forward.isFinished && !reply.serverTiming().isEmpty()) {
+                        forward.listener.onServerTiming(reply.serverTiming());
+                    }
                     forward.handleOutcome(outcome);
                 }
             }

@@ -13,4 +13,7 @@ public interface PaymentListener {
 
     /** Runs immediately before {@link #onOutcome} if the outcome ends an admitted attempt. */
     default void onTimeline(PaymentTimeline timeline) {}
+
+    /** Replaces {@link #onTimeline} if another gateway has served the payment. See {@link PaymentTimeline#formatServerTiming}. */
+    default void onServerTiming(String serverTiming) {}
 }

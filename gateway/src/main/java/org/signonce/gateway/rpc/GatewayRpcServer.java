@@ -1,5 +1,8 @@
 package org.signonce.gateway.rpc;
 
+import org.signonce.gateway.payment.PaymentTimeline;
+import org.signonce.gateway.payment.PaymentListener;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -153,8 +156,9 @@ public final class GatewayRpcServer {
 
     private void handleForwardedPayments(
             Caller caller, List<ForwardedPayment> forwards, Responder<ForwardReply> responder) {
+        List<PaymentTimeline> timelines = new ArrayList<>();
         Consumer<List<PaymentOutcome>> onReply =
-                outcomes -> responder.respond(new ForwardReply(outcomes, payments.getAdmitPercent(), getState()));
+                outcomes -> responder.respond(new ForwardReply(outcomes, payments.getAdmitPercent(), getState(), timelines.isEmpty() ? "" : timelines.getLast().formatServerTiming()));
         if (forwards.isEmpty()) {
             onReply.accept(List.of());
             return;
@@ -168,7 +172,17 @@ public final class GatewayRpcServer {
             payments.submitPayment(
                     new PaymentOrigin(connectionId, responder.getArrivalNanos(), forward.followedPercent()),
                     forward.request(),
-                    outcome -> reply.setOutcome(outcomeIndex, outcome));
+                    new PaymentListener() {
+                        @Override
+                        public void onTimeline(PaymentTimeline timeline) {
+                            timelines.add(timeline);
+                        }
+
+                        @Override
+                        public boolean onOutcome(PaymentOutcome outcome) {
+                            return reply.setOutcome(outcomeIndex, outcome);
+                        }
+                    });
         }
     }
 
