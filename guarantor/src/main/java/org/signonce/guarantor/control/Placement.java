@@ -1,5 +1,10 @@
 package org.signonce.guarantor.control;
 
+import java.util.stream.Collectors;
+import java.util.function.ToLongFunction;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +41,11 @@ record Placement(List<Shard> shards, List<String> preferredNodeIds, List<String>
 
     /** Among the other nodes, prefers those that {@code hasCopy} accepts. */
     Optional<List<String>> chooseMembers(List<String> currentNodeIds, Predicate<String> hasCopy) {
+        if (currentNodeIds.isEmpty() && !preferredNodeIds.isEmpty()) {
+            // The members with the fewest replicas may all be primaries already.
+            Comparator<String> byLoad = Comparator.comparingLong(this::countPrimaries).thenComparingLong(this::countReplicas);
+            return chooseMembers(List.of(Collections.min(preferredNodeIds, byLoad)), hasCopy);
+        }
         Comparator<String> order = Comparator.<String, Boolean>comparing(reserveNodeIds::contains)
                 .thenComparing(nodeId -> !currentNodeIds.contains(nodeId))
                 .thenComparing(hasCopy.negate()::test)
@@ -119,18 +129,40 @@ record Placement(List<Shard> shards, List<String> preferredNodeIds, List<String>
                                 .toList()));
     }
 
-    /** Promotes only a backup. That leaves the replica counts alone, so the two kinds of move cannot undo each other. */
+    /**
+     * Promotes only a backup. That leaves the replica counts alone, so the two kinds of move cannot undo each other. If the two ends of a
+     * difference share no shard, it returns the last promotion of the shortest chain between them.
+     */
     private Optional<Child> findPrimaryMove() {
-        return shards.stream()
+        Map<String, Long> countsByNode = shards.stream()
+                .filter(shard -> !shard.nodeIds().isEmpty())
+                .collect(Collectors.groupingBy(shard -> shard.nodeIds().getFirst(), Collectors.counting()));
+        ToLongFunction<String> getCount = nodeId -> countsByNode.getOrDefault(nodeId, 0L);
+        List<Shard> idlestFirst = shards.stream()
                 .sorted(Comparator.comparingLong(Shard::votesPerSecond))
-                .flatMap(shard -> shard.nodeIds().stream()
+                .toList();
+        // For each node, the highest count among the nodes from which a chain of the current length leads to it.
+        Map<String, Long> sourceCounts = Map.of();
+        Map<String, Long> nextSourceCounts = countsByNode;
+        while (!nextSourceCounts.equals(sourceCounts)) {
+            sourceCounts = nextSourceCounts;
+            nextSourceCounts = new HashMap<>(sourceCounts);
+            for (Shard shard : idlestFirst) {
+                List<String> candidates = shard.nodeIds().stream()
+                        .skip(1)
                         .filter(preferredNodeIds::contains)
-                        .filter(nodeId -> countPrimaries(nodeId) + 2
-                                <= countPrimaries(shard.nodeIds().getFirst()))
-                        .min(Comparator.comparingLong(this::countPrimaries))
-                        .map(nodeId -> new Child(shard.range(), withPrimary(shard.nodeIds(), nodeId)))
-                        .stream())
-                .findFirst();
+                        .sorted(Comparator.comparingLong(getCount))
+                        .toList();
+                for (String nodeId : candidates) {
+                    long sourceCount = sourceCounts.getOrDefault(shard.nodeIds().getFirst(), 0L);
+                    if (getCount.applyAsLong(nodeId) + 2 <= sourceCount) {
+                        return Optional.of(new Child(shard.range(), withPrimary(shard.nodeIds(), nodeId)));
+                    }
+                    nextSourceCounts.merge(nodeId, sourceCount, Math::max);
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private static List<String> withPrimary(List<String> members, String primary) {

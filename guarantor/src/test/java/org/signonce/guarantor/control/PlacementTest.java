@@ -1,5 +1,7 @@
 package org.signonce.guarantor.control;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -66,11 +68,24 @@ class PlacementTest {
             assertThat(computeSpread(nodes, placement::countReplicas))
                     .as("seed %d", seed)
                     .isLessThanOrEqualTo(1);
-            // With more nodes, the two ends of a difference may share no shard.
             assertThat(computeSpread(nodes, placement::countPrimaries))
                     .as("seed %d", seed)
-                    .isLessThanOrEqualTo(nodes.size() <= 4 ? 1 : 3);
+                    .isLessThanOrEqualTo(1);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 6, 1", "8, 12, 1", "5, 7, 1", "9, 9, 2"})
+    void firstPlacementSpreadsThePrimariesEvenly(int nodeCount, int shardCount, int maxReplicaSpread) {
+        List<String> nodes = IntStream.range(0, nodeCount).mapToObj(index -> "n" + index).toList();
+        var placement = new Placement(new ArrayList<>(), nodes, List.of(), 3);
+
+        for (int index = 0; index < shardCount; index++) {
+            placement.shards().add(createShard(index, 0, placement.chooseMembers(List.of()).orElseThrow().toArray(String[]::new)));
+        }
+
+        assertThat(computeSpread(nodes, placement::countPrimaries)).isLessThanOrEqualTo(1);
+        assertThat(computeSpread(nodes, placement::countReplicas)).isLessThanOrEqualTo(maxReplicaSpread);
     }
 
     @Test
