@@ -1,5 +1,7 @@
 package org.signonce.gateway;
 
+import org.signonce.runtime.directory.NetworkDirectory;
+import java.util.function.IntFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +97,10 @@ final class TerminalFleet {
 
     /** Without CPU costs. {@code capacityPerSecond} is then only the unit of the load. */
     TerminalFleet(GatewayFixture fixture, int capacityPerSecond, double ignoreAdviceShare) {
+        this(fixture, capacityPerSecond, ignoreAdviceShare, _ -> fixture.directory);
+    }
+
+    TerminalFleet(GatewayFixture fixture, int capacityPerSecond, double ignoreAdviceShare, IntFunction<NetworkDirectory> directoryByTerminal) {
         this.fixture = fixture;
         fixture.takesForwards = true;
         this.capacityPerSecond = capacityPerSecond;
@@ -111,7 +117,7 @@ final class TerminalFleet {
                     fixture.tokens.issueTerminalCredential(fixture.merchant.getPublicKey(), index);
             TerminalHost host = TerminalHost.open(
                     fixture.simulation.addClientMachine("terminal-" + index).boot(),
-                    fixture.directory,
+                    directoryByTerminal.apply(index),
                     TerminalConfig.DEFAULT.withThrottle(index >= ignoreAdviceShare * TERMINAL_COUNT),
                     (_, _) -> credential,
                     TerminalObserver.NONE);

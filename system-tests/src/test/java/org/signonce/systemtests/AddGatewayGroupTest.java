@@ -80,6 +80,9 @@ class AddGatewayGroupTest {
             for (NodeSpec gateway : gateways) {
                 waitUntil(gateway.name() + " has payment_id_layout 2", () -> fetchLayout(gateway) == 2);
             }
+            NodeSpec guarantor = CLUSTER.getDeployment().getNode("operator-0-0");
+            CLUSTER.runCommand("cluster", "restart", guarantor.name()).requireSuccess();
+            waitUntil("the operator has a shard for each lane", () -> fetchStatus(guarantor).at("/operator/shards").size() == 2);
             load.waitForMorePayments(20);
         }
 
@@ -122,9 +125,11 @@ class AddGatewayGroupTest {
     }
 
     private static int fetchLayout(NodeSpec gateway) throws IOException {
-        return Json.parse("/status", NodeProbe.fetchPage(gateway, "/status"), JsonNode.class)
-                .path("payment_id_layout")
-                .asInt();
+        return fetchStatus(gateway).path("payment_id_layout").asInt();
+    }
+
+    private static JsonNode fetchStatus(NodeSpec node) throws IOException {
+        return Json.parse("/status", NodeProbe.fetchPage(node, "/status"), JsonNode.class);
     }
 
     /** Returns a new ID whose home among two groups is {@code home}. */

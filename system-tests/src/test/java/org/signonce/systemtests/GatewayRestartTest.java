@@ -1,5 +1,6 @@
 package org.signonce.systemtests;
 
+import org.signonce.protocol.PartitionKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
@@ -66,7 +67,9 @@ class GatewayRestartTest {
 
     @BeforeEach
     void createClients() throws Exception {
-        shoppers = new Shoppers(CLUSTER, 1, 100_000);
+        // The wallet is in the lane of the group that restarts, which would otherwise forward its payments.
+        NetworkId networkId = CLUSTER.getNetwork().parameters().networkId();
+        shoppers = new Shoppers(CLUSTER, 1, 100_000, owner -> CLUSTER.getNetwork().getGatewayGroupIndex(PartitionKey.compute(networkId, 0, owner)) == 0);
         wallet = shoppers.listWallets().getFirst();
         environment = CLUSTER.closeAfterTest(
                 ProductionEnvironment.builder("terminal", CLUSTER.getNetwork()).build());

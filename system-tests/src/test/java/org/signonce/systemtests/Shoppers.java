@@ -1,5 +1,7 @@
 package org.signonce.systemtests;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import static org.signonce.systemtests.ClusterExtension.TIMEOUT;
 
 import java.io.IOException;
@@ -23,10 +25,14 @@ final class Shoppers {
     private final Map<PublicKey, SigningKey> keys = new HashMap<>();
 
     Shoppers(ClusterExtension cluster, int walletCount, long lockAmount) throws IOException {
+        this(cluster, walletCount, lockAmount, _ -> true);
+    }
+
+    Shoppers(ClusterExtension cluster, int walletCount, long lockAmount, Predicate<PublicKey> ownerFilter) throws IOException {
         this.cluster = cluster;
         WalletConfig config = WalletConfig.DEFAULT.withAutomaticMaintenance(false);
         for (int i = 0; i < walletCount; i++) {
-            SigningKey key = ClusterExtension.generateKey();
+            SigningKey key = Stream.generate(ClusterExtension::generateKey).filter(candidate -> ownerFilter.test(candidate.getPublicKey())).findFirst().orElseThrow();
             keys.put(key.getPublicKey(), key);
             Wallet wallet = cluster.closeAfterTest(
                     Wallet.create(cluster.getNetwork(), cluster.createDirectory("wallet"), key, config));
