@@ -196,7 +196,7 @@ public final class GatewayNode implements Node {
                 environment,
                 new ReversalService.Dependencies(
                         networkId,
- groups,
+                        groups,
                         authorizer,
                         secrets.reversalKeySource(),
                         ledger,

@@ -47,7 +47,8 @@ final class ForwardRefusingEnvironment {
                 responder.respond(new ForwardReply(
                         Collections.nCopies(requests.size(), PaymentOutcome.ofRefusal(RefusalCode.UNAVAILABLE)),
                         1,
-                        GatewayState.UNAVAILABLE, ""));
+                        GatewayState.UNAVAILABLE,
+                        ""));
             } else {
                 responder.fail(ErrorCode.UNAVAILABLE, "the test refuses forwarded requests");
             }

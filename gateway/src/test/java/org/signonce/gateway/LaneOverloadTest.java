@@ -38,7 +38,8 @@ class LaneOverloadTest {
         Interval recovered = fleet.runLoad(0.5, 2);
         fleet.runLoad(0, 1);
 
-        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.5 * (knowsOneGroup ? FORWARDED_CAPACITY_PER_SECOND : CAPACITY_PER_SECOND));
+        assertThat(overload.getGoodputPerSecond())
+                .isGreaterThan(0.5 * (knowsOneGroup ? FORWARDED_CAPACITY_PER_SECOND : CAPACITY_PER_SECOND));
         assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
         assertThat(countFallbacks()).isZero();
     }
@@ -50,8 +51,8 @@ class LaneOverloadTest {
         List<Endpoint> lane = fixture.directory.gatewayGroups().get(1).members();
         fixture.simulation
                 .getNetwork()
-                .dropMessages(message ->
-                        lane.contains(message.source()) && message.destination().host().startsWith("operator"));
+                .dropMessages(message -> lane.contains(message.source())
+                        && message.destination().host().startsWith("operator"));
         fleet.runLoad(0.5, 4);
 
         Interval interval = fleet.runLoad(0.5, 3);
@@ -62,7 +63,8 @@ class LaneOverloadTest {
 
     private long countFallbacks() {
         return fixture.metricsByGateway.values().stream()
-                .mapToLong(metrics -> metrics.getCounter("signonce_gateway_lane_fallbacks_total", "").getValue())
+                .mapToLong(metrics -> metrics.getCounter("signonce_gateway_lane_fallbacks_total", "")
+                        .getValue())
                 .sum();
     }
 

@@ -1,12 +1,11 @@
 package org.signonce.gateway;
 
-import org.signonce.runtime.directory.NetworkDirectory;
-import java.util.function.IntFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TerminalConfig;
@@ -15,6 +14,7 @@ import org.signonce.client.terminal.TerminalObserver;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.simulated.CpuCosts;
 
 /** Open-loop shoppers at separate production terminals, against three gateways and scripted guarantors. */
@@ -100,7 +100,11 @@ final class TerminalFleet {
         this(fixture, capacityPerSecond, ignoreAdviceShare, _ -> fixture.directory);
     }
 
-    TerminalFleet(GatewayFixture fixture, int capacityPerSecond, double ignoreAdviceShare, IntFunction<NetworkDirectory> directoryByTerminal) {
+    TerminalFleet(
+            GatewayFixture fixture,
+            int capacityPerSecond,
+            double ignoreAdviceShare,
+            IntFunction<NetworkDirectory> directoryByTerminal) {
         this.fixture = fixture;
         fixture.takesForwards = true;
         this.capacityPerSecond = capacityPerSecond;

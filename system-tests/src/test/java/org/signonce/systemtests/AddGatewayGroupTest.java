@@ -82,7 +82,9 @@ class AddGatewayGroupTest {
             }
             NodeSpec guarantor = CLUSTER.getDeployment().getNode("operator-0-0");
             CLUSTER.runCommand("cluster", "restart", guarantor.name()).requireSuccess();
-            waitUntil("the operator has a shard for each lane", () -> fetchStatus(guarantor).at("/operator/shards").size() == 2);
+            waitUntil(
+                    "the operator has a shard for each lane",
+                    () -> fetchStatus(guarantor).at("/operator/shards").size() == 2);
             load.waitForMorePayments(20);
         }
 

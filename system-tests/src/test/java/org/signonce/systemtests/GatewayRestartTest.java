@@ -1,6 +1,5 @@
 package org.signonce.systemtests;
 
-import org.signonce.protocol.PartitionKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.systemtests.ClusterExtension.TAP_TIMEOUT;
 import static org.signonce.systemtests.ClusterExtension.waitUntil;
@@ -24,6 +23,7 @@ import org.signonce.cluster.Role;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Evidence;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
@@ -69,7 +69,11 @@ class GatewayRestartTest {
     void createClients() throws Exception {
         // The wallet is in the lane of the group that restarts, which would otherwise forward its payments.
         NetworkId networkId = CLUSTER.getNetwork().parameters().networkId();
-        shoppers = new Shoppers(CLUSTER, 1, 100_000, owner -> CLUSTER.getNetwork().getGatewayGroupIndex(PartitionKey.compute(networkId, 0, owner)) == 0);
+        shoppers = new Shoppers(
+                CLUSTER,
+                1,
+                100_000,
+                owner -> CLUSTER.getNetwork().getGatewayGroupIndex(PartitionKey.compute(networkId, 0, owner)) == 0);
         wallet = shoppers.listWallets().getFirst();
         environment = CLUSTER.closeAfterTest(
                 ProductionEnvironment.builder("terminal", CLUSTER.getNetwork()).build());

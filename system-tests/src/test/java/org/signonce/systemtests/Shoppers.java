@@ -1,7 +1,5 @@
 package org.signonce.systemtests;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import static org.signonce.systemtests.ClusterExtension.TIMEOUT;
 
 import java.io.IOException;
@@ -9,6 +7,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.protocol.Payee;
@@ -28,11 +28,15 @@ final class Shoppers {
         this(cluster, walletCount, lockAmount, _ -> true);
     }
 
-    Shoppers(ClusterExtension cluster, int walletCount, long lockAmount, Predicate<PublicKey> ownerFilter) throws IOException {
+    Shoppers(ClusterExtension cluster, int walletCount, long lockAmount, Predicate<PublicKey> ownerFilter)
+            throws IOException {
         this.cluster = cluster;
         WalletConfig config = WalletConfig.DEFAULT.withAutomaticMaintenance(false);
         for (int i = 0; i < walletCount; i++) {
-            SigningKey key = Stream.generate(ClusterExtension::generateKey).filter(candidate -> ownerFilter.test(candidate.getPublicKey())).findFirst().orElseThrow();
+            SigningKey key = Stream.generate(ClusterExtension::generateKey)
+                    .filter(candidate -> ownerFilter.test(candidate.getPublicKey()))
+                    .findFirst()
+                    .orElseThrow();
             keys.put(key.getPublicKey(), key);
             Wallet wallet = cluster.closeAfterTest(
                     Wallet.create(cluster.getNetwork(), cluster.createDirectory("wallet"), key, config));

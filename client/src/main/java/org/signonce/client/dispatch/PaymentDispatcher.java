@@ -199,7 +199,8 @@ public final class PaymentDispatcher {
         if (dispatch.deadlineMillis - dispatch.startMillis > hedgeDelayMillis) {
             // One probe of each is cheaper than finding out with further taps.
             if (dispatch.unansweredCount > 1) {
-                router.listAttemptLinks(dispatch.request.payment().spend().partitionKey()).forEach(link -> link.recordSilence(dispatch.startMillis));
+                router.listAttemptLinks(dispatch.request.payment().spend().partitionKey())
+                        .forEach(link -> link.recordSilence(dispatch.startMillis));
             }
             recordSilence(dispatch, dispatch.gateways.size());
         }

@@ -82,7 +82,8 @@ public final class LaneMethods {
             return new ForwardReply(
                     reader.readList("batch size", GatewayMethods.MAX_BATCH_SIZE, ForwardReply::readOutcome),
                     reader.readBoundedInt("admitPercent", AdvisedOutcomes.ADMIT_ALL),
-                    GatewayState.values()[reader.readBoundedInt("gateway state", GatewayState.values().length - 1)], reader.readString("server timing", MAX_TIMING_BYTES));
+                    GatewayState.values()[reader.readBoundedInt("gateway state", GatewayState.values().length - 1)],
+                    reader.readString("server timing", MAX_TIMING_BYTES));
         }
 
         @Override

@@ -30,7 +30,8 @@ public record AcquirerGroups(List<List<Endpoint>> groups, Endpoint self) {
     /** Returns whether this gateway's lane shares a key with the range {@code rangeIndex} of {@code rangeCount} equal ones. */
     public boolean overlapsOwnLane(int rangeIndex, int rangeCount) {
         int lane = getOwnIndex();
-        return rangeIndex * getGroupCount() < (lane + 1) * rangeCount && lane * rangeCount < (rangeIndex + 1) * getGroupCount();
+        return rangeIndex * getGroupCount() < (lane + 1) * rangeCount
+                && lane * rangeCount < (rangeIndex + 1) * getGroupCount();
     }
 
     public GroupMembership getMembership() {

@@ -1,6 +1,5 @@
 package org.signonce.gateway.reversal;
 
-import org.signonce.gateway.replication.AcquirerGroups;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.signonce.gateway.admission.FairShareLimiter;
 import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.registry.MerchantRegistry;
+import org.signonce.gateway.replication.AcquirerGroups;
 import org.signonce.gateway.store.RecentReversals;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Validation;

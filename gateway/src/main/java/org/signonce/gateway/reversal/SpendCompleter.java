@@ -1,16 +1,16 @@
 package org.signonce.gateway.reversal;
 
-import java.util.stream.Stream;
-import java.util.function.IntPredicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.gateway.admission.ReturnBudget;
@@ -59,11 +59,18 @@ final class SpendCompleter implements CompletionRound.Listener {
         routing = ledger.getRouting();
         int partitionCount = routing.getPartitionCount();
         IntPredicate isOwnPartition = partition -> dependencies.groups().overlapsOwnLane(partition, partitionCount);
-        // The other lanes' partitions share one's polls, so that the polls and rounds of a partition do not grow with the lanes.
-        Duration otherInterval = VoidedSpendPoller.POLL_INTERVAL.multipliedBy(
-                IntStream.range(0, partitionCount).filter(isOwnPartition.negate()).count());
+        // The other lanes' partitions share one's polls, so that the polls and rounds of a partition do not grow with
+        // the lanes.
+        Duration otherInterval = VoidedSpendPoller.POLL_INTERVAL.multipliedBy(IntStream.range(0, partitionCount)
+                .filter(isOwnPartition.negate())
+                .count());
         pollers = IntStream.range(0, partitionCount)
-                .mapToObj(partition -> new VoidedSpendPoller(environment, ledger, partition, isOwnPartition.test(partition) ? VoidedSpendPoller.POLL_INTERVAL : otherInterval, this))
+                .mapToObj(partition -> new VoidedSpendPoller(
+                        environment,
+                        ledger,
+                        partition,
+                        isOwnPartition.test(partition) ? VoidedSpendPoller.POLL_INTERVAL : otherInterval,
+                        this))
                 .toList();
     }
 
@@ -96,7 +103,8 @@ final class SpendCompleter implements CompletionRound.Listener {
                 .filter(poller -> !hasBacklog || poller.getLastPage().hasBacklog())
                 .mapToDouble(VoidedSpendPoller::getWeight)
                 .sum();
-        int count = budget.computeCount(Duration.ofNanos((long) (VoidedSpendPoller.POLL_INTERVAL.toNanos() / Math.max(1, weight))));
+        int count = budget.computeCount(
+                Duration.ofNanos((long) (VoidedSpendPoller.POLL_INTERVAL.toNanos() / Math.max(1, weight))));
         return new VoidedSpendQuery(
                 dependencies.reversalKey().get().getPublicKey(),
                 Math.min(count, VoidedSpendPage.MAX_SPENDS),

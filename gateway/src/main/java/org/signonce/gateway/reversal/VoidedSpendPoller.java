@@ -23,7 +23,8 @@ final class VoidedSpendPoller {
     private final List<VoidedSpendQuery.Failure> failures = new ArrayList<>();
     private VoidedSpendPage lastPage = new VoidedSpendPage(List.of(), 0, 0, false);
 
-    VoidedSpendPoller(Environment environment, LedgerClient ledger, int partition, Duration interval, SpendCompleter completer) {
+    VoidedSpendPoller(
+            Environment environment, LedgerClient ledger, int partition, Duration interval, SpendCompleter completer) {
         this.environment = environment;
         this.ledger = ledger;
         this.partition = partition;

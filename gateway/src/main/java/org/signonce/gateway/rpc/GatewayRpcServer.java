@@ -1,9 +1,7 @@
 package org.signonce.gateway.rpc;
 
-import org.signonce.gateway.payment.PaymentTimeline;
-import org.signonce.gateway.payment.PaymentListener;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.signonce.client.ledger.PaymentHistory;
@@ -15,8 +13,10 @@ import org.signonce.gateway.lane.LaneMethods.ForwardedPayment;
 import org.signonce.gateway.lane.LaneMethods.GatewayState;
 import org.signonce.gateway.lane.PaymentForwarder;
 import org.signonce.gateway.lane.ReversalForwarder;
+import org.signonce.gateway.payment.PaymentListener;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.gateway.payment.PaymentService;
+import org.signonce.gateway.payment.PaymentTimeline;
 import org.signonce.gateway.reversal.ReleaseService;
 import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
@@ -157,8 +157,11 @@ public final class GatewayRpcServer {
     private void handleForwardedPayments(
             Caller caller, List<ForwardedPayment> forwards, Responder<ForwardReply> responder) {
         List<PaymentTimeline> timelines = new ArrayList<>();
-        Consumer<List<PaymentOutcome>> onReply =
-                outcomes -> responder.respond(new ForwardReply(outcomes, payments.getAdmitPercent(), getState(), timelines.isEmpty() ? "" : timelines.getLast().formatServerTiming()));
+        Consumer<List<PaymentOutcome>> onReply = outcomes -> responder.respond(new ForwardReply(
+                outcomes,
+                payments.getAdmitPercent(),
+                getState(),
+                timelines.isEmpty() ? "" : timelines.getLast().formatServerTiming()));
         if (forwards.isEmpty()) {
             onReply.accept(List.of());
             return;

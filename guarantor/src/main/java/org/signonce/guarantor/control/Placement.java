@@ -1,15 +1,15 @@
 package org.signonce.guarantor.control;
 
-import java.util.stream.Collectors;
-import java.util.function.ToLongFunction;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.signonce.guarantor.reconfiguration.ReconfigurationPlan.Child;
 import org.signonce.protocol.KeyRange;
 
@@ -43,7 +43,8 @@ record Placement(List<Shard> shards, List<String> preferredNodeIds, List<String>
     Optional<List<String>> chooseMembers(List<String> currentNodeIds, Predicate<String> hasCopy) {
         if (currentNodeIds.isEmpty() && !preferredNodeIds.isEmpty()) {
             // The members with the fewest replicas may all be primaries already.
-            Comparator<String> byLoad = Comparator.comparingLong(this::countPrimaries).thenComparingLong(this::countReplicas);
+            Comparator<String> byLoad =
+                    Comparator.comparingLong(this::countPrimaries).thenComparingLong(this::countReplicas);
             return chooseMembers(List.of(Collections.min(preferredNodeIds, byLoad)), hasCopy);
         }
         Comparator<String> order = Comparator.<String, Boolean>comparing(reserveNodeIds::contains)

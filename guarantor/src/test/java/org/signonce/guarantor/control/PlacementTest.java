@@ -1,7 +1,5 @@
 package org.signonce.guarantor.control;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +11,8 @@ import java.util.Random;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.guarantor.reconfiguration.ReconfigurationPlan.Child;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.PartitionKey;
@@ -77,11 +77,17 @@ class PlacementTest {
     @ParameterizedTest
     @CsvSource({"4, 6, 1", "8, 12, 1", "5, 7, 1", "9, 9, 2"})
     void firstPlacementSpreadsThePrimariesEvenly(int nodeCount, int shardCount, int maxReplicaSpread) {
-        List<String> nodes = IntStream.range(0, nodeCount).mapToObj(index -> "n" + index).toList();
+        List<String> nodes =
+                IntStream.range(0, nodeCount).mapToObj(index -> "n" + index).toList();
         var placement = new Placement(new ArrayList<>(), nodes, List.of(), 3);
 
         for (int index = 0; index < shardCount; index++) {
-            placement.shards().add(createShard(index, 0, placement.chooseMembers(List.of()).orElseThrow().toArray(String[]::new)));
+            placement
+                    .shards()
+                    .add(createShard(
+                            index,
+                            0,
+                            placement.chooseMembers(List.of()).orElseThrow().toArray(String[]::new)));
         }
 
         assertThat(computeSpread(nodes, placement::countPrimaries)).isLessThanOrEqualTo(1);

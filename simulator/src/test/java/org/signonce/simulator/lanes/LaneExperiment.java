@@ -17,7 +17,10 @@ public final class LaneExperiment {
                 Integer.parseInt(arguments[4]));
         int ratePerSecond = Integer.parseInt(arguments[6]);
         var counts = new RequestCounts(
-                shape, Boolean.parseBoolean(arguments[5]), ratePerSecond, Duration.ofMillis(Long.parseLong(arguments[7])));
+                shape,
+                Boolean.parseBoolean(arguments[5]),
+                ratePerSecond,
+                Duration.ofMillis(Long.parseLong(arguments[7])));
         System.out.printf("%s: success=%.4f%n", String.join(" ", arguments), counts.getSuccessRatio());
         for (String role : List.of("guarantor", "gateway", "ledger", "watchtower")) {
             double handledRate = counts.getHandledRates(role).values().stream()

@@ -64,7 +64,8 @@ final class LaneNetwork {
             for (Endpoint endpoint : group.members()) {
                 SimulatedMachine machine = simulation.addMachine(endpoint);
                 WatchtowerNode.initialize(machine.boot().getStorage());
-                startNode(machine, environment -> new WatchtowerNode(environment, WatchtowerConfig.DEFAULTS, directory));
+                startNode(
+                        machine, environment -> new WatchtowerNode(environment, WatchtowerConfig.DEFAULTS, directory));
             }
         }
         for (Endpoint endpoint : listGateways()) {

@@ -24,13 +24,18 @@ class LaneScalingTest {
         assertThat(List.of(THREE_LANES, nineLanes)).allMatch(counts -> counts.getSuccessRatio() == 1);
         for (String role : List.of("guarantor", "ledger", "watchtower")) {
             assertThat(nineLanes.getMaxHandledRate(role))
-                    .as("%s: %s, and with three lanes %s", role, nineLanes.getHandledRates(role), THREE_LANES.getHandledRates(role))
+                    .as(
+                            "%s: %s, and with three lanes %s",
+                            role, nineLanes.getHandledRates(role), THREE_LANES.getHandledRates(role))
                     .isLessThan(MAX_GROWTH * THREE_LANES.getMaxHandledRate(role));
         }
-        // A payment ID's home and an HTTP terminal's gateway are independent of the lane. Each costs at most a request for a payment.
+        // A payment ID's home and an HTTP terminal's gateway are independent of the lane. Each costs at most a request
+        // for a payment.
         String[] shuffleMethods = {HomeMethods.DECIDE.name(), LaneMethods.FORWARD_PAYMENTS.name()};
         assertThat(nineLanes.getMaxHandledRate("gateway", shuffleMethods))
-                .as("%s, and with three lanes %s", nineLanes.getHandledRates("gateway"), THREE_LANES.getHandledRates("gateway"))
+                .as(
+                        "%s, and with three lanes %s",
+                        nineLanes.getHandledRates("gateway"), THREE_LANES.getHandledRates("gateway"))
                 .isLessThan(MAX_GROWTH * THREE_LANES.getMaxHandledRate("gateway", shuffleMethods));
         for (String method : shuffleMethods) {
             assertThat(nineLanes.getHandledRates("gateway").get(method))

@@ -80,7 +80,8 @@ final class LaneTraffic {
         this.usesLanes = usesLanes;
         this.merchant = network.keys.createKey();
         this.ledger = new LedgerClient(simulation.addClientMachine("issuer").boot(), network.directory);
-        submitOperation(new Operation.RegisterReversalKey(network.secrets.reversalKey().getPublicKey()), merchant);
+        submitOperation(
+                new Operation.RegisterReversalKey(network.secrets.reversalKey().getPublicKey()), merchant);
         fundWallets();
         for (int index = 0; index < TERMINALS_PER_SITE * LaneNetwork.SITE_COUNT; index++) {
             terminals.add(connectTerminal(index));
@@ -155,7 +156,10 @@ final class LaneTraffic {
         if (usesLanes && random.nextDouble() >= HTTP_SHARE) {
             Tap tap = terminal.host.beginTap(terminal.credential, 1);
             terminal.host.submit(
-                    tap, signPayment(tap.getInvoice().paymentId()), TAP_TIMEOUT, result -> countTap(result.isAccepted()));
+                    tap,
+                    signPayment(tap.getInvoice().paymentId()),
+                    TAP_TIMEOUT,
+                    result -> countTap(result.isAccepted()));
             if (isAborted) {
                 terminal.host.abort(tap);
             }
@@ -182,7 +186,8 @@ final class LaneTraffic {
     private void submitPayment(
             Environment environment, Endpoint gateway, PaymentRequest request, Consumer<PaymentOutcome> callback) {
         if (usesLanes) {
-            new GatewayClient(environment).submitPayments(gateway, List.of(request), (_, outcome) -> callback.accept(outcome));
+            new GatewayClient(environment)
+                    .submitPayments(gateway, List.of(request), (_, outcome) -> callback.accept(outcome));
             return;
         }
         var forwards = List.of(new ForwardedPayment(request, 0, 0));
