@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
@@ -28,6 +29,7 @@ import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.RetryResolver;
 import org.signonce.gateway.registry.EarlyReversals;
+import org.signonce.gateway.registry.LedgerUpgradeMonitor;
 import org.signonce.gateway.registry.MerchantRegistry;
 import org.signonce.gateway.replication.AcquirerGroups;
 import org.signonce.gateway.replication.ClaimElection;
@@ -40,7 +42,6 @@ import org.signonce.gateway.reversal.ReleaseService;
 import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.gateway.rpc.GatewayRpcServer;
 import org.signonce.gateway.settlement.CertificateSubmitter;
-import org.signonce.gateway.settlement.CompactBundleSwitch;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.gateway.store.CertificateStore;
 import org.signonce.gateway.store.Fingerprints;
@@ -154,10 +155,12 @@ public final class GatewayNode implements Node {
                 networkId,
                 PaymentIdLimits.forHeap(Runtime.getRuntime().maxMemory()));
         FingerprintLogImporter.importLog(environment.getStorage(), networkId, paymentIds);
-        var compactBundles = new CompactBundleSwitch(environment, ledger, () -> paymentIds.getLayout() > 0);
-        compactBundles.start();
+        var ledgerUpgrade = new LedgerUpgradeMonitor(environment, ledger);
+        ledgerUpgrade.start();
+        // The ledger, and every gateway that may take an outbox entry over, must decode them.
+        BooleanSupplier usesCompactBundles = () -> ledgerUpgrade.isLedgerUpgraded() && paymentIds.getLayout() > 0;
         CertificateStore certificates = new CertificateStore(
-                environment, directory, certificateOutbox, receiver.getTimeBound(), compactBundles::isOn);
+                environment, directory, certificateOutbox, receiver.getTimeBound(), usesCompactBundles);
         var transport = new MixedGroupTransport(environment.getNetwork(), membership, certificateOutbox, certificates);
         var fingerprints = new Fingerprints(secrets.deriveFingerprintSeed(networkId));
         PaymentIdHomes homes = new PaymentIdHomes(environment, networkId, groups, fingerprints, paymentIds, transport);
@@ -200,6 +203,7 @@ public final class GatewayNode implements Node {
                         authorizer,
                         secrets.reversalKeySource(),
                         ledger,
+                        ledgerUpgrade,
                         receiver,
                         returnBudget,
                         recentReversals,

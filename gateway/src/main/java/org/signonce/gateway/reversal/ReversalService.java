@@ -10,6 +10,7 @@ import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.admission.FairShareLimiter;
 import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.gateway.payment.Authorizer;
+import org.signonce.gateway.registry.LedgerUpgradeMonitor;
 import org.signonce.gateway.registry.MerchantRegistry;
 import org.signonce.gateway.replication.AcquirerGroups;
 import org.signonce.gateway.store.RecentReversals;
@@ -34,7 +35,6 @@ import org.signonce.runtime.Environment;
 public final class ReversalService {
     private final Environment environment;
     private final Dependencies dependencies;
-    private final VoidedSpendListMonitor lists;
     private final ReversalTable table;
     private final SpendCompleter completer;
     private final ReversalSubmitter submitter;
@@ -53,6 +53,7 @@ public final class ReversalService {
             Authorizer authorizer,
             Supplier<SigningKey> reversalKey,
             LedgerClient ledger,
+            LedgerUpgradeMonitor ledgerUpgrade,
             Receiver receiver,
             ReturnBudget budget,
             RecentReversals recentReversals,
@@ -61,7 +62,6 @@ public final class ReversalService {
 
     public ReversalService(Environment environment, Dependencies dependencies) {
         this.environment = environment;
-        this.lists = new VoidedSpendListMonitor(environment, dependencies.ledger);
         this.dependencies = dependencies;
         this.table = new ReversalTable(environment);
         this.completer = new SpendCompleter(environment, dependencies);
@@ -76,7 +76,6 @@ public final class ReversalService {
 
     /** Starts to take voided spends from the ledger. */
     public void start() {
-        lists.start();
         completer.start();
     }
 
@@ -166,7 +165,8 @@ public final class ReversalService {
                 reversal = new Reversal(
                         key,
                         goal == Reversal.Goal.COMPLETION
-                                || lists.canList(spend.signedSpend().spend()));
+                                || dependencies.ledgerUpgrade.canListVoidedSpend(
+                                        spend.signedSpend().spend()));
                 submitter.queueReversal(reversal, spend);
             }
             table.putReversal(reversal);

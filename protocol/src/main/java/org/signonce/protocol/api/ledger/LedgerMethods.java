@@ -24,9 +24,6 @@ public final class LedgerMethods {
     /** The most certificates or operations in one submission. */
     public static final int MAX_ITEMS = CertificateBundle.MAX_CERTIFICATES;
 
-    /** Under earlier rules, the submission of a compact {@link CertificateBundle} fails with {@code UNAVAILABLE}. */
-    public static final int COMPACT_BUNDLE_RULES_VERSION = 5;
-
     public static final int MAX_SUBMISSION_BYTES = 4 << 20;
 
     /** The most spends, locks or pieces of evidence in one query or its answer. */
