@@ -1,30 +1,33 @@
 package org.signonce.guarantor.vote;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 
 /**
  * Decides how long requests wait for others, with which they share a signature batch and a commit. A commit costs as much
- * as a hundred votes, whatever its size. The first request opens the window. It closes when every active connection has
- * sent a request, or after {@code maxDuration}. Gateways send at the same instants, so it is usually brief.
+ * as dozens of votes, whatever its size. Gateways send periodically and at the same instants, so the requests that arrived
+ * together last time will do so again. The first request opens the window. It closes when those others have arrived, or
+ * after {@code maxDuration}.
  */
 final class ArrivalWindow {
-    /** A connection is active for this long after a request, which exceeds a gateway's batch interval. */
-    private static final long ACTIVE_NANOS = 50_000_000;
+    /** A request is remembered for this long, which exceeds a gateway's batch interval. */
+    private static final long HISTORY_NANOS = 50_000_000;
 
     private final Environment environment;
     private final Duration maxDuration;
     private final Runnable onClosed;
 
-    /** The time of each active connection's latest request, the oldest first. */
+    /** The time of each connection's latest request, the oldest first. */
     private final Long2LongLinkedOpenHashMap arrivalNanosByConnection = new Long2LongLinkedOpenHashMap();
 
+    private final LongSet expectedConnectionIds = new LongOpenHashSet();
     private Cancellable timer = Cancellable.NONE;
-    private long openNanos;
     private boolean isOpen;
-    private boolean isClosing;
 
     ArrivalWindow(Environment environment, Duration maxDuration, Runnable onClosed) {
         this.environment = environment;
@@ -38,35 +41,44 @@ final class ArrivalWindow {
 
     void recordArrival(long connectionId) {
         long nowNanos = environment.getMonotonicNanos();
-        boolean isFirst = !isOpen;
-        if (isFirst) {
-            isOpen = true;
-            openNanos = nowNanos;
-        }
-        arrivalNanosByConnection.putAndMoveToLast(connectionId, nowNanos);
-        while (nowNanos - getOldestArrivalNanos() > ACTIVE_NANOS) {
+        while (!arrivalNanosByConnection.isEmpty()
+                && nowNanos - arrivalNanosByConnection.get(arrivalNanosByConnection.firstLongKey()) > HISTORY_NANOS) {
             arrivalNanosByConnection.removeFirstLong();
         }
-        if (isClosing) {
-            return;
-        }
-        if (getOldestArrivalNanos() - openNanos >= 0) {
-            isClosing = true;
+        if (!isOpen) {
+            open(connectionId);
+        } else if (expectedConnectionIds.remove(connectionId) && expectedConnectionIds.isEmpty()) {
             timer.cancel();
-            // Deferred, so that the requests that follow in the same socket read are included.
-            environment.execute(this::close);
-        } else if (isFirst) {
+            closeAfterSocketRead();
+        }
+        arrivalNanosByConnection.putAndMoveToLast(connectionId, nowNanos);
+    }
+
+    private void open(long connectionId) {
+        isOpen = true;
+        expectedConnectionIds.clear();
+        if (arrivalNanosByConnection.containsKey(connectionId)) {
+            long previousNanos = arrivalNanosByConnection.remove(connectionId);
+            Long2LongMaps.fastForEach(arrivalNanosByConnection, arrival -> {
+                if (Math.abs(arrival.getLongValue() - previousNanos) < maxDuration.toNanos()) {
+                    expectedConnectionIds.add(arrival.getLongKey());
+                }
+            });
+        }
+        if (expectedConnectionIds.isEmpty()) {
+            closeAfterSocketRead();
+        } else {
             timer = environment.schedule(maxDuration, this::close);
         }
     }
 
-    private long getOldestArrivalNanos() {
-        return arrivalNanosByConnection.get(arrivalNanosByConnection.firstLongKey());
+    /** Includes the requests that follow on the same socket. */
+    private void closeAfterSocketRead() {
+        environment.execute(this::close);
     }
 
     private void close() {
         isOpen = false;
-        isClosing = false;
         onClosed.run();
     }
 }
