@@ -102,7 +102,10 @@ public final class PaymentDispatcher {
         return throttle.tryAdmit();
     }
 
-    /** A terminal that refuses its taps gets no replies, and would learn late that the overload has ended. */
+    /**
+     * A terminal that refuses its taps gets no replies, and would learn late that the overload has ended. It asks its second gateway, so
+     * that one slow gateway cannot keep it throttled.
+     */
     private void scheduleRenewals() {
         boolean isScheduled = remainingRenewalCount > 0;
         remainingRenewalCount = RENEWALS_PER_TAP;
@@ -113,7 +116,7 @@ public final class PaymentDispatcher {
 
     private void renewAdvice() {
         if (throttle.isAdviceOlderThan(RENEWAL_INTERVAL.dividedBy(2)) && !router.areAllDown()) {
-            client.fetchAdvice(router.selectGateway(lastPartitionKey, 0), throttle);
+            client.fetchAdvice(router.selectGateway(lastPartitionKey, 1), throttle);
         }
         if (--remainingRenewalCount > 0) {
             environment.schedule(RENEWAL_INTERVAL, this::renewAdvice);
@@ -236,11 +239,7 @@ public final class PaymentDispatcher {
             scheduleTimer(
                     sentMillis,
                     sentMillis + hedgePolicy.computeDelayMillis(link, remainingMillis, throttle.needsAdvice()));
-            if (throttle.needsAdvice()) {
-                client.submitPaymentsWithAdvice(link.endpoint, requests, throttle, this::handleOutcome);
-            } else {
-                client.submitPayments(link.endpoint, requests, this::handleOutcome);
-            }
+            client.submitPaymentsWithAdvice(link.endpoint, requests, throttle, this::handleOutcome);
         }
 
         private void scheduleTimer(long nowMillis, long hedgeMillis) {

@@ -8,7 +8,8 @@ import org.signonce.runtime.Environment;
 
 /**
  * Applies the gateways' advice to a terminal's taps. The advice counts only after one of the terminal's own payments has
- * met the overload, so a merchant within its fair share refuses nothing. It lapses unless a reply renews it.
+ * met the overload, so a merchant within its fair share refuses nothing. It lapses unless a reply renews it, and ends when
+ * any gateway advises all taps.
  */
 public final class TapThrottle implements GatewayClient.AdviceFollower {
 
@@ -24,11 +25,12 @@ public final class TapThrottle implements GatewayClient.AdviceFollower {
 
     /** Decides at random whether to take one tap. */
     public boolean tryAdmit() {
-        return environment.getMonotonicMillis() >= adviceExpiryMillis
-                || environment.getRandom().nextInt(AdvisedOutcomes.ADMIT_ALL) < admitPercent;
+        int percent = getAdmitPercent();
+        return percent == AdvisedOutcomes.ADMIT_ALL
+                || environment.getRandom().nextInt(AdvisedOutcomes.ADMIT_ALL) < percent;
     }
 
-    /** Returns whether the next payment should ask for advice. */
+    /** Returns whether a tap has recently failed in an overload, so that the advice applies. */
     public boolean needsAdvice() {
         return environment.getMonotonicMillis() < overloadedUntilMillis;
     }
@@ -48,16 +50,20 @@ public final class TapThrottle implements GatewayClient.AdviceFollower {
 
     @Override
     public int getAdmitPercent() {
-        return environment.getMonotonicMillis() < adviceExpiryMillis ? admitPercent : AdvisedOutcomes.ADMIT_ALL;
+        return needsAdvice() && environment.getMonotonicMillis() < adviceExpiryMillis
+                ? admitPercent
+                : AdvisedOutcomes.ADMIT_ALL;
     }
 
     @Override
     public void recordAdvice(int advisedPercent) {
-        admitPercent = advisedPercent;
-
-        adviceExpiryMillis = environment.getMonotonicMillis() + AdvisedOutcomes.VALIDITY_MILLIS;
-        if (advisedPercent < AdvisedOutcomes.ADMIT_ALL) {
+        if (advisedPercent < AdvisedOutcomes.ADMIT_ALL && needsAdvice()) {
             recordOverload();
+        } else if (getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL) {
+            // This gateway has capacity, so the terminal may hedge again.
+            overloadedUntilMillis = Long.MIN_VALUE;
         }
+        admitPercent = advisedPercent;
+        adviceExpiryMillis = environment.getMonotonicMillis() + AdvisedOutcomes.VALIDITY_MILLIS;
     }
 }

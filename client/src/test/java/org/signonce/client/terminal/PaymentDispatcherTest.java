@@ -106,6 +106,29 @@ class PaymentDispatcherTest {
     }
 
     @Test
+    void followsTheAdviceThatCameWithItsFirstFailure() {
+        gateways.admitPercent = 20;
+        gateways.paymentOutcome = OVERLOADED;
+
+        dispatchPayment();
+
+        assertThat(countAdmittedOfThousand()).isBetween(150L, 250L);
+    }
+
+    @Test
+    void oneGatewayCannotKeepATerminalThrottled() {
+        gateways.paymentOutcome = OVERLOADED;
+        dispatchPayment();
+        gateways.admitPercentByGateway.put(gateways.submissions.getFirst().gateway(), 5);
+        dispatchPayment();
+        assertThat(countAdmittedOfThousand()).isLessThan(100);
+
+        fixture.runMillis(700);
+
+        assertThat(countAdmittedOfThousand()).isEqualTo(1_000);
+    }
+
+    @Test
     void followsAdviceOnlyAfterItsOwnFailureAndRenewsItWithoutAPayment() {
         gateways.admitPercent = 20;
         dispatchPayment();

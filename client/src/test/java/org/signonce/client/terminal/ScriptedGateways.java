@@ -39,6 +39,7 @@ final class ScriptedGateways {
     final Map<Endpoint, Duration> delayByGateway = new HashMap<>();
     final Map<Endpoint, PaymentOutcome> outcomeByGateway = new HashMap<>();
     final Map<Endpoint, SettlementOutcome> reversalOutcomeByGateway = new HashMap<>();
+    final Map<Endpoint, Integer> admitPercentByGateway = new HashMap<>();
     final Set<Endpoint> coldGateways = new HashSet<>();
     final Set<GatewayCredential> revokedCredentials = new HashSet<>();
     PaymentOutcome paymentOutcome = PaymentOutcome.ACCEPTED;
@@ -92,7 +93,8 @@ final class ScriptedGateways {
                                 endpoint,
                                 environment,
                                 advised.requests(),
-                                outcomes -> responder.respond(new AdvisedOutcomes(outcomes, admitPercent))));
+                                outcomes -> responder.respond(new AdvisedOutcomes(
+                                        outcomes, admitPercentByGateway.getOrDefault(endpoint, admitPercent)))));
         environment.getNetwork().register(GatewayMethods.GET_PENDING_REASONS, (_, spends, responder) -> {
             PaymentOutcome outcome = outcomeByGateway.getOrDefault(endpoint, paymentOutcome);
             responder.respond(Collections.nCopies(spends.size(), Optional.ofNullable(outcome.reason())));

@@ -13,6 +13,7 @@ class TapThrottleTest {
 
     @Test
     void adviceExpiresBeforeTheTerminalStopsAskingForIt() {
+        throttle.recordOverload();
         throttle.recordAdvice(30);
         fixture.runMillis(AdvisedOutcomes.VALIDITY_MILLIS - 1);
         assertThat(throttle.getAdmitPercent()).isEqualTo(30);
@@ -27,6 +28,7 @@ class TapThrottleTest {
 
     @Test
     void adviceToAdmitAllAppliesAtOnce() {
+        throttle.recordOverload();
         throttle.recordAdvice(1);
         throttle.recordAdvice(AdvisedOutcomes.ADMIT_ALL);
 

@@ -28,6 +28,9 @@ final class LoadAdvisor {
     /** In a stall, the throughput falls below this share of the usual demand before payments fail. */
     private static final double STALL_SHARE = 0.2;
 
+    /** This many periods of advice without an acceptance are an outage. */
+    private static final int MIN_OUTAGE_PERIODS = 10;
+
     /** Retries raise the demand by less than this factor, so a larger rise needs advice at once. */
     private static final double SURGE_FACTOR = 3;
 
@@ -42,6 +45,9 @@ final class LoadAdvisor {
 
     /** In the nth period without a queue, the capacity grows by up to n times this share, which probes for a higher one. */
     private static final double PROBE_STEP = 0.003;
+
+    /** The capacity grows only while the throughput has reached this share of it, so the probe waits for the terminals. */
+    private static final double MIN_PROBING_SHARE = 0.8;
 
     /** Added to the capacity and the demand of a period, so that the noise of a low rate changes little. */
     private static final int PRIOR_COUNT = 1;
@@ -71,6 +77,7 @@ final class LoadAdvisor {
 
     private long lastStallMillis;
     private int failingPeriodCount;
+    private int outagePeriodCount;
     private int cleanPeriodCount;
     private int unsaturatedPeriodCount;
     private double share = 1;
@@ -86,7 +93,9 @@ final class LoadAdvisor {
         }
         arrivalCount++;
         if (countedTerminals.add(terminalFingerprint)) {
-            double followedShare = followedPercent == 0 ? share : (double) followedPercent / AdvisedOutcomes.ADMIT_ALL;
+            // A terminal that takes every tap counts as a follower, so the share falls until the others make up for it.
+            boolean isThrottled = followedPercent > 0 && followedPercent < AdvisedOutcomes.ADMIT_ALL;
+            double followedShare = isThrottled ? (double) followedPercent / AdvisedOutcomes.ADMIT_ALL : share;
             inverseShareSum += 1 / Math.max(MIN_SHARE, followedShare);
         }
     }
@@ -161,6 +170,13 @@ final class LoadAdvisor {
             followThroughput();
             return;
         }
+        // The throughput before an outage was only the demand, and the retries after it need more.
+        boolean endsOutage = acceptedCount > 0 && outagePeriodCount >= MIN_OUTAGE_PERIODS;
+        outagePeriodCount = acceptedCount == 0 ? outagePeriodCount + 1 : 0;
+        if (endsOutage) {
+            share = 1;
+            return;
+        }
         double excessDelayMillis =
                 queueingDelayMillis - TARGET_DELAY_MILLIS - TARGET_DELAY_STEP_MILLIS * cleanPeriodCount;
         double targetCount;
@@ -170,9 +186,11 @@ final class LoadAdvisor {
             targetCount =
                     (isFailing ? throughput : capacity) * (1 - Math.clamp(excessDelayMillis / DRAIN_MILLIS, 0, 0.5));
         } else {
-            unsaturatedPeriodCount++;
             double headroom = Math.min(1, -excessDelayMillis / TARGET_DELAY_MILLIS);
-            capacity = Math.max(throughput, capacity * (1 + PROBE_STEP * unsaturatedPeriodCount * headroom));
+            if (throughput + PRIOR_COUNT > MIN_PROBING_SHARE * capacity) {
+                unsaturatedPeriodCount++;
+                capacity = Math.max(throughput, capacity * (1 + PROBE_STEP * unsaturatedPeriodCount * headroom));
+            }
             targetCount = capacity;
         }
         share = Math.clamp((targetCount + PRIOR_COUNT) / (demand + PRIOR_COUNT), MIN_SHARE, 1);
