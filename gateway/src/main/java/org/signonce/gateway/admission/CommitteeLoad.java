@@ -132,7 +132,8 @@ public final class CommitteeLoad {
      * queueing delay. Queues show that CPU time is short, and larger batches need less of it.
      */
     public long computeBatchIntervalMicros(int voteCount, long nowMillis) {
-        double costMicros = Math.max(voteCount * INTERVAL_MICROS_PER_VOTE, 1_000 * getQueueingDelayMillis(nowMillis));
+        double costMicros =
+                Math.max((double) voteCount * INTERVAL_MICROS_PER_VOTE, 1_000 * getQueueingDelayMillis(nowMillis));
         double maxMicros = 1_000 * MAX_INTERVAL_SHARE * meanTimeoutMillis;
         if (!isLimiting(nowMillis)) {
             maxMicros = Math.min(maxMicros, costMicros);
