@@ -45,9 +45,6 @@ final class OperatorSelector {
 
     private static final double STANDBY_PENALTY_MILLIS = 5;
 
-    /** Below {@link #STANDBY_FACTOR}, so that a member that has just left the quorum for its latency does not return. */
-    private static final double EQUAL_LATENCY_FACTOR = 1.2;
-
     private final Member[] members;
     private final int[] ranking;
 
@@ -118,25 +115,7 @@ final class OperatorSelector {
             }
         }
         usualQuorum = hasSubstitute ? usualQuorum : quorum;
-        if (quorumSize == requiredVotes) {
-            probes.stream().forEach(this::preferIfEqual);
-        }
         return new Selection(quorum, probes);
-    }
-
-    /**
-     * Lets the member at {@code index} replace the usual quorum's last member if it precedes that one and is about as fast. All
-     * gateways of a site thus ask the same members, whose commits then serve all of them. A committee with a surplus is exempt:
-     * its quorum spans sites, so every member is busy anyway.
-     */
-    private void preferIfEqual(int index) {
-        int lastIndex = Long.SIZE - 1 - Long.numberOfLeadingZeros(usualQuorum.bits());
-        if (index < lastIndex
-                && !usualQuorum.contains(index)
-                && !members[index].isLate()
-                && members[index].meanLatencyMillis <= members[lastIndex].meanLatencyMillis * EQUAL_LATENCY_FACTOR) {
-            usualQuorum = usualQuorum.subtract(MemberSet.of(lastIndex)).with(index);
-        }
     }
 
     /** Returns the member indexes, best first. The array is valid until the next call and must not be modified. */

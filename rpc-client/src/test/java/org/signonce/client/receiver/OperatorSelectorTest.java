@@ -51,15 +51,6 @@ class OperatorSelectorTest {
     }
 
     @Test
-    void firstMembersOfTheCommitteeReturnWhenTheyAreAsFastAsTheOthers() {
-        runRounds(1_000, member -> member < 2 ? 100 : 10);
-        assertThat(selectQuorum().stream()).containsExactly(2, 3, 4, 5, 6);
-
-        runRounds(3_000, member -> member < 2 ? 11 : 10);
-        assertThat(selectQuorum().stream()).containsExactly(0, 1, 2, 3, 4);
-    }
-
-    @Test
     void slowMembersRankAboveFailingOnes() {
         runRounds(3_000, member -> member >= 5 ? 170 : 10);
 
