@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,8 @@ import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
@@ -139,6 +142,34 @@ class OperatorBehaviorTest {
                 .containsEntry(series.formatted("refusals_total", "code=\"conflict\",", names.get(1)), 1.0)
                 .containsEntry(series.formatted("latency_seconds_count", "", names.get(2)), 2.0)
                 .containsEntry(series.formatted("late_rounds_total", "", names.get(2)), 0.0);
+    }
+
+    @Test
+    void nodeGetsCompactEntriesOnlyWhileItStatesTheirFeatureLevel() {
+        GatewayFixture fixture = new GatewayFixture(3, Map.of("ask_all_guarantors", true));
+        Payer payer = fixture.createPayer();
+        ScriptedGuarantor guarantor = fixture.guarantors.getFirst();
+        List<Integer> entryTags = new ArrayList<>();
+        fixture.simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest()
+                    && message.hasMethod(GuarantorMethods.VOTE)
+                    && message.destination().equals(guarantor.endpoint)) {
+                // The routing version and the entry count take one byte each.
+                entryTags.add((int) message.request().body()[2]);
+            }
+        });
+
+        guarantor.featureLevel = 0;
+        measureLatencies(fixture, payer, 2);
+        guarantor.featureLevel = GuarantorMethods.COMPACT_ENTRY_LEVEL;
+        fixture.runBatches(6);
+        measureLatencies(fixture, payer, 2);
+        guarantor.featureLevel = 0;
+        guarantor.behavior = Behavior.UNAVAILABLE;
+        guarantor.errorCode = ErrorCode.MALFORMED;
+        measureLatencies(fixture, payer, 2);
+
+        assertThat(entryTags).containsExactly(1, 0, 0, 2, 2, 0);
     }
 
     @Test

@@ -64,6 +64,11 @@ final class ScriptedGuarantor {
     /** Each request also occupies the queue for this long, as an fsync would. */
     Duration requestTime = Duration.ZERO;
 
+    long featureLevel = GuarantorMethods.FEATURE_LEVEL;
+
+    /** The error of a request while the behavior is {@code UNAVAILABLE}. */
+    ErrorCode errorCode = ErrorCode.UNAVAILABLE;
+
     int requestedCount;
     int statementRequestCount;
     final Set<Hash> closedLockIds = new HashSet<>();
@@ -89,7 +94,7 @@ final class ScriptedGuarantor {
                 .getNetwork()
                 .register(
                         GuarantorMethods.GET_FEATURE_LEVEL,
-                        (_, _, reply) -> reply.respond(GuarantorMethods.FEATURE_LEVEL));
+                        (_, _, reply) -> reply.respond(featureLevel));
         environment.getNetwork().register(GuarantorMethods.GET_ROUTING_TABLE, (_, _, reply) -> reply.respond(table));
         environment
                 .getNetwork()
@@ -157,7 +162,7 @@ final class ScriptedGuarantor {
         List<Spend> spends = request.payments().stream().map(Payment::spend).toList();
         requestedCount += spends.size();
         if (behavior == Behavior.UNAVAILABLE) {
-            responder.fail(ErrorCode.UNAVAILABLE, "scripted failure");
+            responder.fail(errorCode, "scripted failure");
         } else if (behavior != Behavior.SILENT) {
             VoteResponse response = createResponse(spends, isMark);
             long nowNanos = environment.getMonotonicNanos();

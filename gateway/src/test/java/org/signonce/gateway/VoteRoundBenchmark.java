@@ -1,6 +1,7 @@
 package org.signonce.gateway;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ import org.signonce.runtime.storage.Storage;
  * answer at once. Each pass pays from the same locks, so only the first one sends proofs.
  */
 public final class VoteRoundBenchmark implements Environment, Network {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int PAYMENT_COUNT = 20_000;
     private static final int PASS_COUNT = 16;
     private static final long BATCH_INTERVAL_NANOS = 15_000_000;
@@ -133,7 +135,7 @@ public final class VoteRoundBenchmark implements Environment, Network {
     }
 
     private static long readCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     @Override

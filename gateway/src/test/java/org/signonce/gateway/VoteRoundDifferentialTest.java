@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,13 +40,14 @@ import org.signonce.runtime.simulated.Simulation;
 
 /**
  * Compares a receiver's results with a plain count for each payment. Operators differ in their shards, delays and releases, and
- * answer each payment differently, so tallies split in every way. The batch sizes lie on both sides of a word of a bit set and of a
- * full request, and the thresholds on both sides of the number of roots that are verified off the event loop.
+ * answer each payment differently, so tallies split in every way. The batch sizes lie on both sides of a word of a bit set, of a
+ * shared validation and of a full request, and the thresholds on both sides of the number of roots that are verified off the event loop.
  */
 class VoteRoundDifferentialTest {
-    private static final int[] BATCH_SIZES = {1, 2, 63, 65, 512, 513, 1024};
+    private static final int[] BATCH_SIZES = {1, 2, 63, 65, 127, 128, 512, 513, 1024};
 
     private final Map<Hash, Answer[]> answersBySpendId = new HashMap<>();
+    private final Set<Hash> requestedIds = new HashSet<>();
     private TestNetwork keys;
     private Random random;
     private Simulation simulation;
@@ -59,7 +62,7 @@ class VoteRoundDifferentialTest {
         OVERLOADED
     }
 
-    private record Request(Payment payment, int extraVotes) implements CertificateRequest {
+    private record Request(Payment payment, int extraVotes, boolean isForged) implements CertificateRequest {
         @Override
         public Payment getPayment() {
             return payment;
@@ -110,6 +113,11 @@ class VoteRoundDifferentialTest {
 
     private void checkResult(CollectionResult<Request> result) {
         Hash spendId = result.getPayment().id();
+        if (result.request().isForged) {
+            assertThat(result.getRefusal()).isEqualTo(RefusalCode.INVALID_SIGNATURE);
+            assertThat(requestedIds.contains(spendId)).isFalse();
+            return;
+        }
         int requiredVotes = keys.committee.threshold() + result.request().extraVotes;
         MemberSet named = findMembers(spendId, Answer.NAMED_CONFLICT);
         MemberSet conflicting = named.union(findMembers(spendId, Answer.UNNAMED_CONFLICT));
@@ -174,7 +182,9 @@ class VoteRoundDifferentialTest {
             answers[member] = random.nextDouble() < refusalProbability ? refusal : Answer.VOTE;
         }
         answersBySpendId.put(payment.id(), answers);
-        return new Request(payment, random.nextInt(10) == 0 ? 1 : 0);
+        return random.nextInt(100) == 0
+                ? new Request(new Payment(payment.spend().sign(keys.createKey()), payment.locks()), 0, true)
+                : new Request(payment, random.nextInt(10) == 0 ? 1 : 0, false);
     }
 
     private NetworkDirectory.Operator startOperator(int member) {
@@ -206,6 +216,7 @@ class VoteRoundDifferentialTest {
 
     private VoteResponse createResponse(int member, VoteRequest request, RoutingTable table) {
         List<Hash> spendIds = request.payments().stream().map(Payment::id).toList();
+        requestedIds.addAll(spendIds);
         List<VoteRefusal> refusals = new ArrayList<>();
         for (int index = 0; index < spendIds.size(); index++) {
             switch (answersBySpendId.get(spendIds.get(index))[member]) {

@@ -25,7 +25,10 @@ class VoteRequestEncoderTest {
         List<Payment> payments = IntStream.range(0, 70)
                 .mapToObj(index -> createPayment(1 + index % Spend.MAX_INPUTS))
                 .toList();
-        var encoder = new VoteRequestEncoder(network.networkId, payments);
+        VoteRequestEncoder encoder = VoteRequestEncoder.joinEncoders(List.of(
+                new VoteRequestEncoder(network.networkId, payments.subList(0, 30)),
+                new VoteRequestEncoder(network.networkId, List.of()),
+                new VoteRequestEncoder(network.networkId, payments.subList(30, 70))));
         for (int round = 0; round < 100; round++) {
             BitSet indexes = drawIndexes(payments.size());
             BitSet prooflessIndexes = drawIndexes(payments.size());

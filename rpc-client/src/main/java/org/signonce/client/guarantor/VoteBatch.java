@@ -1,5 +1,6 @@
 package org.signonce.client.guarantor;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -52,11 +53,11 @@ public final class VoteBatch {
     /** Determines the bytes of a request for the payments at {@code indexes}. */
     record RequestContent(long routingVersion, BitSet indexes, BitSet prooflessIndexes, boolean isCompact) {}
 
-    private VoteBatch(NetworkId networkId, List<Payment> payments, Map<Hash, ReversalProof> proofsBySpendId) {
+    private VoteBatch(NetworkId networkId, List<Payment> payments, VoteRequestEncoder encoder, Map<Hash, ReversalProof> proofsBySpendId) {
         this.networkId = networkId;
         this.payments = List.copyOf(payments);
         this.proofsBySpendId = proofsBySpendId;
-        this.encoder = new VoteRequestEncoder(networkId, this.payments);
+        this.encoder = encoder;
         this.partitionKeys = new long[payments.size()];
         Arrays.setAll(partitionKeys, index -> this.payments.get(index).spend().partitionKey());
         this.minPartitionKey = Arrays.stream(partitionKeys).min().orElse(0);
@@ -65,7 +66,7 @@ public final class VoteBatch {
     }
 
     public static VoteBatch ofPayments(NetworkId networkId, List<Payment> payments) {
-        return new VoteBatch(networkId, payments, Map.of());
+        return new VoteBatch(networkId, payments, new VoteRequestEncoder(networkId, payments), Map.of());
     }
 
     /**
@@ -83,7 +84,20 @@ public final class VoteBatch {
                 throw new IllegalArgumentException("proofs must name every payment, but omit " + payment.id());
             }
         }
-        return new VoteBatch(networkId, payments, proofsBySpendId);
+        return new VoteBatch(networkId, payments, new VoteRequestEncoder(networkId, payments), proofsBySpendId);
+    }
+
+    /** Returns the payments of {@code parts} in order, without encoding them again. All parts must be of the same kind. */
+    public static VoteBatch joinBatches(List<VoteBatch> parts) {
+        List<Payment> payments = new ArrayList<>();
+        Map<Hash, ReversalProof> proofsBySpendId = new HashMap<>();
+        for (VoteBatch part : parts) {
+            payments.addAll(part.payments);
+            proofsBySpendId.putAll(part.proofsBySpendId);
+        }
+        VoteRequestEncoder encoder = VoteRequestEncoder.joinEncoders(
+                parts.stream().map(part -> part.encoder).toList());
+        return new VoteBatch(parts.getFirst().networkId, payments, encoder, proofsBySpendId);
     }
 
     public BitSet getAllIndexes() {

@@ -1,9 +1,7 @@
 package org.signonce.client.receiver;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +11,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.guarantor.GuarantorClient;
-import org.signonce.client.guarantor.VoteBatch;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.Arguments;
@@ -22,10 +19,8 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
-import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.access.AnnouncementTable;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -42,12 +37,9 @@ public final class Receiver {
     /** Calls outlast short deadlines, so that late votes still reach the watchtowers. */
     private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(2);
 
-    private static final Comparator<CertificateRequest> BY_PARTITION_KEY =
-            Comparator.comparingLong(request -> request.getPayment().spend().partitionKey());
-
     private final Environment environment;
     private final NetworkDirectory directory;
-    private final SpendValidator validator;
+    private final BatchValidator validator;
     private final LedgerTimeBound timeBound;
     private final TimeBoundPoller timePoller;
     private final CommitteeRegistry registry;
@@ -56,10 +48,6 @@ public final class Receiver {
     private final VoteRound.Context roundContext;
     private final Map<Integer, VoteRound.CommitteeState> statesByCommitteeId = new HashMap<>();
     private final int minQuorumOverlap;
-
-    /** {@code batch} holds the payments of {@code valid}. */
-    private record ValidatedRequests<T extends CertificateRequest>(
-            List<T> valid, VoteBatch batch, List<CollectionResult<T>> refused) {}
 
     private record SingleRequest(Payment payment) implements CertificateRequest {
         @Override
@@ -89,7 +77,7 @@ public final class Receiver {
         this.environment = environment;
         this.directory = directory;
         this.minQuorumOverlap = options.minQuorumOverlap();
-        this.validator = new SpendValidator(directory.parameters());
+        this.validator = new BatchValidator(environment, directory.parameters());
         this.guarantors = new GuarantorClient(environment, directory);
         this.watchtowers = new WatchtowerClient(environment, directory);
         LedgerClient ledger = new LedgerClient(environment, directory, Duration.ZERO);
@@ -259,63 +247,31 @@ public final class Receiver {
         if (batch.stream().anyMatch(request -> request.getPayment().spend().committeeId() != committeeId)) {
             throw new IllegalArgumentException("every payment of a batch must be of committee " + committeeId);
         }
-        List<T> requests = new ArrayList<>(batch);
         Duration callTimeout = Collections.max(List.of(timeout, MIN_CALL_TIMEOUT));
-        environment.offload(
-                () -> validateRequests(requests, purpose),
-                validated -> startRound(committeeId, validated, purpose, callTimeout, listener));
-    }
-
-    /** Runs on a worker thread. */
-    private <T extends CertificateRequest> ValidatedRequests<T> validateRequests(
-            List<T> requests, CollectionPurpose purpose) {
-        // In key order, the spends of each shard and ledger partition are adjacent in the vote trees.
-        requests.sort(BY_PARTITION_KEY);
-        @Nullable
-        RefusalCode[] refusals = validator.validatePayments(
-                requests.stream().map(CertificateRequest::getPayment).toList());
-        List<T> valid = new ArrayList<>(requests.size());
-        List<Payment> payments = new ArrayList<>(requests.size());
-        List<CollectionResult<T>> refused = new ArrayList<>();
-        for (int index = 0; index < refusals.length; index++) {
-            T request = requests.get(index);
-            RefusalCode refusal = refusals[index];
-            if (refusal == null) {
-                valid.add(request);
-                payments.add(request.getPayment());
-            } else {
-                refused.add(new CollectionResult.Refused<>(request, refusal));
-            }
-        }
-        NetworkId networkId = directory.parameters().networkId();
-        VoteBatch batch = switch (purpose) {
-            case CollectionPurpose.Acceptance _ -> VoteBatch.ofPayments(networkId, payments);
-            case CollectionPurpose.Completion completion ->
-                VoteBatch.ofReversals(networkId, payments, completion.proofs());
-        };
-        return new ValidatedRequests<>(valid, batch, refused);
+        validator.validateRequests(
+                batch, purpose, validated -> startRound(committeeId, validated, purpose, callTimeout, listener));
     }
 
     private <T extends CertificateRequest> void startRound(
             int committeeId,
-            ValidatedRequests<T> requests,
+            BatchValidator.Result<T> requests,
             CollectionPurpose purpose,
             Duration callTimeout,
             Consumer<List<CollectionResult<T>>> listener) {
         Committee committee = registry.findCommittee(committeeId);
         if (committee == null) {
             // A valid lock proof shows that the committee exists, even if the registry lags.
-            requests.valid.forEach(
-                    request -> requests.refused.add(new CollectionResult.Refused<>(request, RefusalCode.UNAVAILABLE)));
-        } else if (!requests.valid.isEmpty()) {
+            requests.valid().forEach(
+                    request -> requests.refused().add(new CollectionResult.Refused<>(request, RefusalCode.UNAVAILABLE)));
+        } else if (!requests.valid().isEmpty()) {
             VoteRound.CommitteeState state = statesByCommitteeId.computeIfAbsent(
                     committeeId, _ -> new VoteRound.CommitteeState(committee, roundContext.options()));
-            requests.valid.forEach(CertificateRequest::onValidated);
-            new VoteRound<>(roundContext, state, purpose, requests.valid, requests.batch, callTimeout, listener)
+            requests.valid().forEach(CertificateRequest::onValidated);
+            new VoteRound<>(roundContext, state, purpose, requests.valid(), requests.batch(), callTimeout, listener)
                     .start();
         }
-        if (!requests.refused.isEmpty()) {
-            listener.accept(requests.refused);
+        if (!requests.refused().isEmpty()) {
+            listener.accept(requests.refused());
         }
     }
 

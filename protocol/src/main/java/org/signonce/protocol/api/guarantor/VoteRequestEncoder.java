@@ -41,6 +41,35 @@ public final class VoteRequestEncoder {
         entries = writer.getBuffer();
     }
 
+    private VoteRequestEncoder(byte[] entries, int[] entryOffsets, int[] proofOffsets) {
+        this.entries = entries;
+        this.entryOffsets = entryOffsets;
+        this.proofOffsets = proofOffsets;
+    }
+
+    /** Returns an encoder for the payments of {@code parts}, in order. */
+    public static VoteRequestEncoder joinEncoders(List<VoteRequestEncoder> parts) {
+        int entryCount = parts.stream().mapToInt(part -> part.proofOffsets.length).sum();
+        byte[] entries =
+                new byte[parts.stream().mapToInt(VoteRequestEncoder::countBytes).sum()];
+        int[] entryOffsets = new int[entryCount + 1];
+        int[] proofOffsets = new int[entryCount];
+        int index = 0;
+        for (VoteRequestEncoder part : parts) {
+            int partOffset = entryOffsets[index];
+            System.arraycopy(part.entries, 0, entries, partOffset, part.countBytes());
+            for (int partIndex = 0; partIndex < part.proofOffsets.length; partIndex++, index++) {
+                proofOffsets[index] = partOffset + part.proofOffsets[partIndex];
+                entryOffsets[index + 1] = partOffset + part.entryOffsets[partIndex + 1];
+            }
+        }
+        return new VoteRequestEncoder(entries, entryOffsets, proofOffsets);
+    }
+
+    private int countBytes() {
+        return entryOffsets[proofOffsets.length];
+    }
+
     /** Returns the request for the payments at {@code indexes}, without the proofs of those at {@code prooflessIndexes}. */
     public byte[] encodeRequest(long routingVersion, BitSet indexes, BitSet prooflessIndexes) {
         byte[] header = new ByteWriter(2 * Long.BYTES)
