@@ -28,12 +28,13 @@ import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 
 /** How a gateway treats slow, dishonest, convicted and new operators. Times are virtual. */
 class OperatorBehaviorTest {
@@ -170,6 +171,40 @@ class OperatorBehaviorTest {
         measureLatencies(fixture, payer, 2);
 
         assertThat(entryTags).containsExactly(1, 0, 0, 2, 2, 0);
+    }
+
+    @Test
+    void secondRoundTripOfARacedSpendMakesNoOperatorLate() {
+        GatewayFixture fixture = new GatewayFixture(3);
+        Payer payer = fixture.createPayer();
+        fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(30));
+        measureLatencies(fixture, payer, 1);
+        Payment payment = payer.signPayment();
+        fixture.guarantors.getFirst().tryRecord(payer.signConflict(payment).spend());
+
+        assertThat(fixture.submitPayment(payment)).isEqualTo(PaymentOutcome.ACCEPTED);
+
+        assertThat(fixture.countRequestedVotes()).isEqualTo(5 + 4);
+        assertThat(fixture.metricsByGateway.get(0).collectSamples())
+                .containsEntry("signonce_receiver_hedged_rounds_total", 0.0);
+    }
+
+    @Test
+    void lateOperatorIsAskedForItsRoutingTableBeforeItsCallTimesOut() {
+        GatewayFixture fixture = new GatewayFixture(3);
+        Payer payer = fixture.createPayer();
+        measureLatencies(fixture, payer, 1);
+        List<Endpoint> destinations = new ArrayList<>();
+        fixture.simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && message.hasMethod(GuarantorMethods.GET_ROUTING_TABLE)) {
+                destinations.add(message.destination());
+            }
+        });
+        fixture.setBehavior(Behavior.SILENT, 0);
+
+        measureLatencies(fixture, payer, 1);
+
+        assertThat(destinations).containsExactly(fixture.guarantors.getFirst().endpoint);
     }
 
     @Test

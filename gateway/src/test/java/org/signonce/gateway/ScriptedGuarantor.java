@@ -92,9 +92,7 @@ final class ScriptedGuarantor {
         this.table = new RoutingTable(1, List.of(endpoint.toAddress()), List.of(new RoutingTable.Route(0, 0)));
         environment
                 .getNetwork()
-                .register(
-                        GuarantorMethods.GET_FEATURE_LEVEL,
-                        (_, _, reply) -> reply.respond(featureLevel));
+                .register(GuarantorMethods.GET_FEATURE_LEVEL, (_, _, reply) -> reply.respond(featureLevel));
         environment.getNetwork().register(GuarantorMethods.GET_ROUTING_TABLE, (_, _, reply) -> reply.respond(table));
         environment
                 .getNetwork()

@@ -171,11 +171,15 @@ public final class GuarantorClient {
         }
     }
 
-    /** Counts a batch in which {@code operator} outlasted the caller's hedge delay. */
-    public void countLateRound(PublicKey operator) {
+    /**
+     * Counts a batch in which {@code operator} outlasted the caller's hedge delay. It also fetches the routing table, because a
+     * paused primary may be replaced long before its calls time out.
+     */
+    public void recordLateRound(PublicKey operator) {
         OperatorRouter router = routers.get(operator);
         if (router != null) {
             router.getMetrics().countLateRound();
+            router.refresh();
         }
     }
 

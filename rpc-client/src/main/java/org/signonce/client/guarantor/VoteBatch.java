@@ -53,7 +53,11 @@ public final class VoteBatch {
     /** Determines the bytes of a request for the payments at {@code indexes}. */
     record RequestContent(long routingVersion, BitSet indexes, BitSet prooflessIndexes, boolean isCompact) {}
 
-    private VoteBatch(NetworkId networkId, List<Payment> payments, VoteRequestEncoder encoder, Map<Hash, ReversalProof> proofsBySpendId) {
+    private VoteBatch(
+            NetworkId networkId,
+            List<Payment> payments,
+            VoteRequestEncoder encoder,
+            Map<Hash, ReversalProof> proofsBySpendId) {
         this.networkId = networkId;
         this.payments = List.copyOf(payments);
         this.proofsBySpendId = proofsBySpendId;

@@ -261,8 +261,9 @@ public final class Receiver {
         Committee committee = registry.findCommittee(committeeId);
         if (committee == null) {
             // A valid lock proof shows that the committee exists, even if the registry lags.
-            requests.valid().forEach(
-                    request -> requests.refused().add(new CollectionResult.Refused<>(request, RefusalCode.UNAVAILABLE)));
+            requests.valid()
+                    .forEach(request ->
+                            requests.refused().add(new CollectionResult.Refused<>(request, RefusalCode.UNAVAILABLE)));
         } else if (!requests.valid().isEmpty()) {
             VoteRound.CommitteeState state = statesByCommitteeId.computeIfAbsent(
                     committeeId, _ -> new VoteRound.CommitteeState(committee, roundContext.options()));

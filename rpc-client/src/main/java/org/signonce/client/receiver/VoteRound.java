@@ -242,6 +242,7 @@ final class VoteRound<T extends CertificateRequest> {
         Map<VoteTally, Integer> memberCountsToAsk = new LinkedHashMap<>();
         boolean needsVerification = false;
         boolean canHedge = false;
+        boolean isAwaiting = false;
         for (VoteTally tally : table.getTallies()) {
             if (tally.isDecided()) {
                 continue;
@@ -250,6 +251,7 @@ final class VoteRound<T extends CertificateRequest> {
                 results.addAll(table.createResults(tally));
                 continue;
             }
+            isAwaiting |= !tally.getAwaited().isEmpty();
             canHedge |= rule.canReplaceAwaited(tally);
             needsVerification |= rule.needsVerification(tally);
             int memberCount = rule.countMembersToAsk(tally);
@@ -265,6 +267,10 @@ final class VoteRound<T extends CertificateRequest> {
             deliverResults(results);
         }
         if (!memberCountsToAsk.isEmpty()) {
+            if (!isAwaiting && baseLatency != null) {
+                // The next members get a whole round trip.
+                scheduleHedge(baseLatency.plus(usedHedgeDelay));
+            }
             askForShortfall(rule, memberCountsToAsk);
             // A saturated member fails at once.
             advanceRound();
@@ -371,7 +377,7 @@ final class VoteRound<T extends CertificateRequest> {
         }
         if (!lateMembers.isEmpty()) {
             markCallsAsLate(lateMembers);
-            lateMembers.stream().mapToObj(committee.operators()::get).forEach(context.guarantors::countLateRound);
+            lateMembers.stream().mapToObj(committee.operators()::get).forEach(context.guarantors::recordLateRound);
             context.hedgedRounds.add(isHedged ? 0 : 1);
             isHedged = true;
         }

@@ -49,7 +49,8 @@ public final class VoteRequestEncoder {
 
     /** Returns an encoder for the payments of {@code parts}, in order. */
     public static VoteRequestEncoder joinEncoders(List<VoteRequestEncoder> parts) {
-        int entryCount = parts.stream().mapToInt(part -> part.proofOffsets.length).sum();
+        int entryCount =
+                parts.stream().mapToInt(part -> part.proofOffsets.length).sum();
         byte[] entries =
                 new byte[parts.stream().mapToInt(VoteRequestEncoder::countBytes).sum()];
         int[] entryOffsets = new int[entryCount + 1];
