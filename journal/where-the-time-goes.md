@@ -74,3 +74,8 @@ primaries and the watchtowers were saturated within 10 s of the first race.
 
 A release now handles the answers of each 100 ms together, with one signature batch, one report and one submission. In `GatewayReleaseTest`, 60 answers that arrive
 1 ms apart make two submissions. The price is up to 100 ms for a release while an operator is silent.
+
+## One lane
+
+The question: with lanes, does one gateway group carry its 20,000/s at 36-of-60 with its share of the races, and how far above that? The gateways' tunnels and the
+round trips decide this, so one machine cannot answer it. The smallest fleet has each operator's three nodes on one machine with 3 cores: 70 machines with 220 cores.

@@ -58,13 +58,20 @@ final class BucketSum {
     /** Returns whether the equation holds for the first {@code count} of {@code signatureIndexes}. */
     boolean checkEquation(int[] signatureIndexes, int count) {
         terms.setBaseScalar(0, signatureIndexes, 0, count);
+        int longTermCount = 1;
+        // Consecutive signatures of one key, such as the ledger's lock proofs, share a term.
+        for (int start = 0, end = 1; start < count; end++) {
+            if (end == count || !terms.haveSameKey(signatureIndexes[start], signatureIndexes[end])) {
+                termIndexes[longTermCount++] = terms.prepareKeyTerm(signatureIndexes, start, end);
+                start = end;
+            }
+        }
         for (int position = 0; position < count; position++) {
-            termIndexes[1 + position] = Terms.getKeyTerm(signatureIndexes[position]);
-            termIndexes[1 + count + position] = Terms.getCommitmentTerm(signatureIndexes[position]);
+            termIndexes[longTermCount + position] = Terms.getCommitmentTerm(signatureIndexes[position]);
         }
         result.setIdentity();
-        addHalf(Scalars.SHORT_BITS, 1 + count);
-        addHalf(0, 1 + 2 * count);
+        addHalf(Scalars.SHORT_BITS, longTermCount);
+        addHalf(0, longTermCount + count);
         return (result.getSmallOrderLanes() & 1) == 1;
     }
 

@@ -26,6 +26,13 @@ public interface Encoding {
         return ofWords(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());
     }
 
+    default boolean hasSameBytes(Encoding other) {
+        return word0() == other.word0()
+                && word1() == other.word1()
+                && word2() == other.word2()
+                && word3() == other.word3();
+    }
+
     default void copyTo(byte[] bytes, int offset) {
         ByteBuffer.wrap(bytes, offset, BYTES)
                 .putLong(word0())

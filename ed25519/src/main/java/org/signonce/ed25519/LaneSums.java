@@ -47,9 +47,11 @@ final class LaneSums {
             terms.setBaseScalar(lane, signatureIndexes, first, Math.min(first + groupSize, end));
             setTerm(0, lane, lane, true);
             for (int member = 0; member < groupSize; member++) {
-                int signatureIndex = signatureIndexes[Math.min(first + member, end - 1)];
-                setTerm(1 + member, lane, Terms.getKeyTerm(signatureIndex), first + member < end);
-                setTerm(1 + groupSize + member, lane, Terms.getCommitmentTerm(signatureIndex), first + member < end);
+                int position = Math.min(first + member, end - 1);
+                int keyTerm = terms.prepareKeyTerm(signatureIndexes, position, position + 1);
+                int commitmentTerm = Terms.getCommitmentTerm(signatureIndexes[position]);
+                setTerm(1 + member, lane, keyTerm, first + member < end);
+                setTerm(1 + groupSize + member, lane, commitmentTerm, first + member < end);
             }
         }
         for (int row = 0; row < 1 + 2 * groupSize; row++) {

@@ -13,10 +13,18 @@ final class Terms {
     /** z * S of each signature. */
     private final long[][] baseScalars;
 
+    /** z * k of each signature. */
+    private final long[][] keyScalars;
+
+    /** Signatures with equal values have the same key. */
+    private final int[] keyIds;
+
     Terms(int signatureCapacity) {
         points = PointTable.createAffine(getCommitmentTerm(signatureCapacity));
         scalarWords = new long[getCommitmentTerm(signatureCapacity) * Scalars.WORD_COUNT];
         baseScalars = new long[signatureCapacity][];
+        keyScalars = new long[signatureCapacity][];
+        keyIds = new int[signatureCapacity];
         points.storePoints(0, 1, PointDecoder.createBasePoint());
     }
 
@@ -24,7 +32,7 @@ final class Terms {
         return LANES + 2 * signatureIndex;
     }
 
-    static int getKeyTerm(int signatureIndex) {
+    private static int getKeyTerm(int signatureIndex) {
         return getCommitmentTerm(signatureIndex) + 1;
     }
 
@@ -34,23 +42,38 @@ final class Terms {
         points.storePoints(getKeyTerm(firstIndex), 2, keys);
     }
 
-    void setScalars(int signatureIndex, long lowWeight, long highWeight, long[] challenge, Encoding scalar) {
+    void setScalars(int signatureIndex, int keyId, long lowWeight, long highWeight, long[] challenge, Encoding scalar) {
         long[] weight = Scalars.createShort(lowWeight, highWeight);
         Scalars.writeShortWords(lowWeight, highWeight, scalarWords, getCommitmentTerm(signatureIndex));
-        Scalars.writeWords(
-                Scalars.reduce(Scalars.multiplyShort(challenge, weight)), scalarWords, getKeyTerm(signatureIndex));
+        keyScalars[signatureIndex] = Scalars.multiplyShort(challenge, weight);
         baseScalars[signatureIndex] = Scalars.multiplyShort(Scalars.parse(scalar), weight);
+        keyIds[signatureIndex] = keyId;
+    }
+
+    boolean haveSameKey(int firstSignatureIndex, int secondSignatureIndex) {
+        return keyIds[firstSignatureIndex] == keyIds[secondSignatureIndex];
     }
 
     /** Sets the scalar of {@code baseTerm} to -sum(z * S) over {@code signatureIndexes} in {@code [start, end)}. */
     void setBaseScalar(int baseTerm, int[] signatureIndexes, int start, int end) {
-        long[] sum = new long[baseScalars[signatureIndexes[0]].length];
+        writeSum(baseTerm, baseScalars, -1, signatureIndexes, start, end);
+    }
+
+    /** Returns a term that is sum(z * k) * A over {@code signatureIndexes} in {@code [start, end)}, which have one key. */
+    int prepareKeyTerm(int[] signatureIndexes, int start, int end) {
+        int keyTerm = getKeyTerm(signatureIndexes[start]);
+        writeSum(keyTerm, keyScalars, 1, signatureIndexes, start, end);
+        return keyTerm;
+    }
+
+    private void writeSum(int term, long[][] scalars, int sign, int[] signatureIndexes, int start, int end) {
+        long[] sum = new long[scalars[signatureIndexes[0]].length];
         for (int position = start; position < end; position++) {
-            long[] baseScalar = baseScalars[signatureIndexes[position]];
+            long[] scalar = scalars[signatureIndexes[position]];
             for (int limb = 0; limb < sum.length; limb++) {
-                sum[limb] -= baseScalar[limb];
+                sum[limb] += sign * scalar[limb];
             }
         }
-        Scalars.writeWords(Scalars.reduce(Scalars.carry(sum)), scalarWords, baseTerm);
+        Scalars.writeWords(Scalars.reduce(Scalars.carry(sum)), scalarWords, term);
     }
 }

@@ -34,7 +34,11 @@ public final class VectorBatchVerifier {
     /** The first {@link #undecidedCount} are the indexes of the well-formed signatures that are not yet proven valid. */
     private final int[] undecided = new int[MAX_BATCH_SIZE];
 
+    /** For each signature, the index at which its run of equal keys begins. */
+    private final int[] keyIds = new int[MAX_BATCH_SIZE];
+
     private int undecidedCount;
+    private int invalidKeyLanes;
 
     /** The moving share of batches with a failed equation. */
     private double failureRate;
@@ -53,6 +57,10 @@ public final class VectorBatchVerifier {
         BatchEntry[] entries = signatures.toArray(new BatchEntry[0]);
         long[] weights = random.drawWords(2 * entries.length);
         undecidedCount = 0;
+        for (int index = 1; index < entries.length; index++) {
+            boolean isRepeated = entries[index].getKeyPoint().hasSameBytes(entries[index - 1].getKeyPoint());
+            keyIds[index] = isRepeated ? keyIds[index - 1] : index;
+        }
         for (int first = 0; first < entries.length; first += LANES) {
             int invalidLanes = loadPoints(entries, first);
             for (int lane = 0; lane < Math.min(LANES, entries.length - first); lane++) {
@@ -70,12 +78,16 @@ public final class VectorBatchVerifier {
 
     /** Decodes the points of the {@code LANES} signatures from {@code first} on, and returns the mask of those that fail. */
     private int loadPoints(BatchEntry[] entries, int first) {
+        boolean areKeysDecoded = keyIds[Math.min(first + LANES, entries.length) - 1] <= first - LANES;
         for (int lane = 0; lane < LANES; lane++) {
             BatchEntry entry = entries[Math.min(first + lane, entries.length - 1)];
             commitments.setLane(lane, entry.getCommitment(), entry.getCommitmentHint());
-            keys.setLane(lane, entry.getKeyPoint(), entry.getKeyHint());
+            if (!areKeysDecoded) {
+                keys.setLane(lane, entry.getKeyPoint(), entry.getKeyHint());
+            }
         }
-        int invalidLanes = commitments.decode() | keys.decode();
+        invalidKeyLanes = areKeysDecoded ? invalidKeyLanes : keys.decode();
+        int invalidLanes = commitments.decode() | invalidKeyLanes;
         terms.setPoints(first, commitments.point, keys.point);
         return invalidLanes;
     }
@@ -83,6 +95,7 @@ public final class VectorBatchVerifier {
     private void addSignature(BatchEntry entry, int index, long[] weights) {
         terms.setScalars(
                 index,
+                keyIds[index],
                 weights[2 * index],
                 weights[2 * index + 1],
                 hasher.computeChallenge(entry.getCommitment(), entry.getKeyPoint(), entry.getMessage()),

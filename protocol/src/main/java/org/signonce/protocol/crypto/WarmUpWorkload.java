@@ -12,6 +12,9 @@ import org.signonce.ed25519.VectorBatchVerifier;
 final class WarmUpWorkload {
     static final int SAMPLE_SIZE = 32;
 
+    /** The sample's first signatures have one key, and fill two vectors. */
+    private static final int SHARED_KEY_COUNT = 16;
+
     private static final int[] BATCH_SIZES = {5, 21, 70, 300};
 
     private final SplittableRandom random = new SplittableRandom(0);
@@ -23,7 +26,8 @@ final class WarmUpWorkload {
     WarmUpWorkload() {
         for (int index = 0; index < SAMPLE_SIZE; index++) {
             Hash digest = Hash.createRandom(random);
-            sample.add(new SignedDigest(key.getPublicKey(), digest, key.sign(digest)));
+            SigningKey signer = index < SHARED_KEY_COUNT ? key : SigningKey.generate(random);
+            sample.add(new SignedDigest(signer.getPublicKey(), digest, signer.sign(digest)));
         }
     }
 
@@ -50,7 +54,7 @@ final class WarmUpWorkload {
         FixedKeyVerifier singleVerifier = new FixedKeyVerifier();
         FixedPointTable keyTable = Objects.requireNonNull(
                 FixedPointTable.createForKey(key.getPublicKey().point()));
-        for (SignedDigest entry : sample) {
+        for (SignedDigest entry : sample.subList(0, SHARED_KEY_COUNT)) {
             requireResult(true, singleVerifier.verify(keyTable, entry));
             requireResult(false, singleVerifier.verify(keyTable, corruptSignature(entry)));
         }

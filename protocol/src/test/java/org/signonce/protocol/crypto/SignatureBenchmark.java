@@ -19,6 +19,12 @@ public final class SignatureBenchmark {
             .limit(SIGNATURE_COUNT)
             .toList();
 
+    private final SigningKey ledgerKey = SigningKey.generate(random);
+    private final List<SignedDigest> lockProofs = Stream.generate(() -> Hash.createRandom(random))
+            .map(digest -> new SignedDigest(ledgerKey.getPublicKey(), digest, ledgerKey.sign(digest)))
+            .limit(SIGNATURE_COUNT)
+            .toList();
+
     private SignatureBenchmark() {}
 
     public static void main(String[] arguments) {
@@ -28,6 +34,7 @@ public final class SignatureBenchmark {
         for (int size : new int[] {1_024, 256, 64, 32, 16, 4, 1}) {
             benchmark.printResult(size, 0);
         }
+        benchmark.printFirstPayments(128);
         for (double invalidShare : new double[] {0.01, 0.05, 0.2, 1}) {
             benchmark.printResult(256, invalidShare);
         }
@@ -43,6 +50,29 @@ public final class SignatureBenchmark {
                     "batch_size=%d invalid_share=%.2f hints=%b us_per_signature=%.1f%n",
                     size, invalidShare, hasHints, micros[SAMPLE_COUNT / 2]);
         }
+    }
+
+    /** A lock's first payment at a guarantor has the ledger's proof without a hint, and the owner's signature with one. */
+    private void printFirstPayments(int size) {
+        double[] micros = new double[SAMPLE_COUNT];
+        for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            for (int start = 0; start < SIGNATURE_COUNT; start += size) {
+                SignatureBatch batch = new SignatureBatch();
+                lockProofs
+                        .subList(start, start + size)
+                        .forEach(proof -> batch.add(proof.key(), proof.digest(), proof.signature()));
+                for (int index = start; index < start + size; index++) {
+                    SignedDigest entry = signatures.get(index);
+                    batch.add(entry.key(), entry.digest(), entry.signature(), hints[index]);
+                }
+                batch.verify();
+            }
+            micros[sample] =
+                    (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e3 / SIGNATURE_COUNT;
+        }
+        Arrays.sort(micros);
+        System.out.printf("batch_size=%d us_per_first_payment=%.1f%n", size, micros[SAMPLE_COUNT / 2]);
     }
 
     private double measureMicros(int size, double invalidShare, boolean hasHints) {
