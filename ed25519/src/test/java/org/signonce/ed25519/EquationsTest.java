@@ -46,7 +46,12 @@ class EquationsTest {
         long[] scalar =
                 Scalars.multiplyAdd(challenge, Scalars.fromWords(multiple + 1, 0), Scalars.fromWords(multiple + error));
         terms.setScalars(
-                index, index / LANES % 3 == 0 ? -1 - index / LANES : index, random.nextLong(), random.nextLong(), challenge, Scalars.encode(Scalars.reduce(scalar)));
+                index,
+                index / LANES % 3 == 0 ? -1 - index / LANES : index,
+                random.nextLong(),
+                random.nextLong(),
+                challenge,
+                Scalars.encode(Scalars.reduce(scalar)));
     }
 
     @Test

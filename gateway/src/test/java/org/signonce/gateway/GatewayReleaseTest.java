@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -146,6 +148,39 @@ class GatewayReleaseTest {
         assertThat(replies)
                 .filteredOn(reply -> reply.hasMethod(WatchtowerMethods.REPORT_STATEMENTS))
                 .hasSizeBetween(1, 4 * wide.watchtowers.size());
+    }
+
+    @Test
+    void spendsThatNeedASilentOperatorShareOneProbeAndReturnWithIt() {
+        var wide = new GatewayFixture(27, Map.of(), 1, new TestNetwork(27, 18, 30));
+        RandomGenerator random = wide.simulation.getRandom();
+        wide.guarantors.forEach(guarantor -> guarantor.randomDelay = () -> Duration.ofMillis(random.nextLong(40)));
+        wide.setBehavior(Behavior.SILENT, 29);
+        GatewayFixture.Payer owner = wide.createPayer();
+        int spendCount = 20;
+        for (int index = 0; index < spendCount; index++) {
+            Payment reversed = owner.signPayment();
+            Payment firstRival = owner.signConflict(reversed);
+            Payment secondRival = owner.signConflict(reversed);
+            wide.guarantors.subList(0, 12).forEach(guarantor -> guarantor.tryRecord(firstRival.spend()));
+            wide.guarantors.subList(12, 24).forEach(guarantor -> guarantor.tryRecord(secondRival.spend()));
+            wide.reversePayment(index % 3, new ReversalRequest(wide.terminal, reversed));
+        }
+        wide.simulation.runFor(Duration.ofSeconds(15));
+        ScriptedGuarantor observed = wide.guarantors.getFirst();
+        int earlierCount = observed.statementRequestCount;
+
+        wide.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(observed.statementRequestCount - earlierCount).isBetween(10, 25);
+        assertThat(countListedSpends(wide)).isEqualTo(spendCount);
+        wide.setBehavior(Behavior.HONEST, 29);
+        wide.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(countListedSpends(wide)).isZero();
+    }
+
+    private static int countListedSpends(GatewayFixture fixture) {
+        return (int) Objects.requireNonNull(fixture.gateways[0].getStatus().get("completion_entries"));
     }
 
     @Test

@@ -152,7 +152,7 @@ final class CompletionRound {
         }
         for (RoundRequest request : requests) {
             if (!request.isDecided && request.needsCertificate && request.hasQuorumOfAnswers) {
-                request.releaseCoins(outcome -> request.needsCertificate &= outcome != ReleaseOutcome.CONSUMED);
+                request.releaseCoins(result -> request.needsCertificate &= result.outcome() != ReleaseOutcome.CONSUMED);
             }
         }
     }
@@ -225,18 +225,20 @@ final class CompletionRound {
                             : ReturnObstacle.HELD);
             return;
         }
-        // The release may outlast the spend's lease, and other spends may wait for this one's result.
-        listener.onObstacle(request.item, new ReturnObstacle(ReturnObstacle.Kind.CONTESTED, refused.answeredMembers()));
         if (isRetryable && !request.hasQuorumOfAnswers) {
             // A release needs the statements of k operators too.
-            listener.onFinished(request.item, /* isCompleted= */ false);
+            failItem(request.item, new ReturnObstacle(ReturnObstacle.Kind.CONTESTED, refused.answeredMembers()));
             return;
         }
-        request.releaseCoins(outcome -> {
-            if (outcome == ReleaseOutcome.CONSUMED) {
+        // The release may outlast the spend's lease, and other spends may wait for this one's result. The operators
+        // that
+        // have voted so far are no obstacle to report: they differ in each round, so no two spends would share a probe.
+        listener.onObstacle(request.item, ReturnObstacle.RELEASING);
+        request.releaseCoins(result -> {
+            if (result.outcome() == ReleaseOutcome.CONSUMED) {
                 listener.onFinished(request.item, /* isCompleted= */ true);
-            } else if (outcome == ReleaseOutcome.UNAVAILABLE || isRetryable) {
-                listener.onFinished(request.item, /* isCompleted= */ false);
+            } else if (result.outcome() == ReleaseOutcome.UNAVAILABLE || isRetryable) {
+                failItem(request.item, new ReturnObstacle(ReturnObstacle.Kind.CONTESTED, result.statedMembers()));
             } else {
                 failItem(request.item, ReturnObstacle.HELD);
             }
@@ -267,7 +269,7 @@ final class CompletionRound {
             this.needsCertificate = needsCertificate;
         }
 
-        void releaseCoins(Consumer<ReleaseOutcome> callback) {
+        void releaseCoins(Consumer<ReleaseRound.Result> callback) {
             context.releases.releasePayment(new ReleaseRequest.ReversedPayment(payment, proof), callback);
         }
 

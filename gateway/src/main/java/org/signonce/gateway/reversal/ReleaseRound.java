@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
@@ -17,6 +17,7 @@ import org.signonce.client.watchtower.WatchtowerClient;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SpendValidator;
@@ -67,8 +68,17 @@ final class ReleaseRound {
             LedgerClient ledger,
             WatchtowerClient watchtowers) {}
 
-    /** {@code callback} runs exactly once, with the outcome and the parts of the request that the statements do not cover. */
-    record Item(ReleaseRequest request, BiConsumer<ReleaseOutcome, List<ReleaseRequest>> callback) {}
+    /** {@code callback} runs exactly once. */
+    record Item(ReleaseRequest request, Consumer<Result> callback) {}
+
+    /**
+     * @param statedMembers the committee indexes of the operators that gave statements
+     * @param suffixes the parts of the request that the statements do not cover
+     */
+    record Result(ReleaseOutcome outcome, MemberSet statedMembers, List<ReleaseRequest> suffixes) {
+        static final Result UNAVAILABLE = new Result(ReleaseOutcome.UNAVAILABLE, MemberSet.EMPTY, List.of());
+        static final Result INVALID = new Result(ReleaseOutcome.INVALID, MemberSet.EMPTY, List.of());
+    }
 
     private record Answer(PublicKey operator, Task task, StatementAnswer content) {
         List<Statement> listStatements() {
@@ -81,6 +91,7 @@ final class ReleaseRound {
         final Item item;
         final Committee committee;
         final List<StatementAnswer.Stated> answers = new ArrayList<>();
+        MemberSet statedMembers = MemberSet.EMPTY;
         int failedCount;
         int finalRefusalCount;
         int submittedCount;
@@ -134,7 +145,7 @@ final class ReleaseRound {
         void finish(ReleaseOutcome outcome) {
             isFinished = true;
             boolean mayHaveSuffixes = isHeld || outcome == ReleaseOutcome.LOCK_CLOSED;
-            item.callback.accept(outcome, mayHaveSuffixes ? listSuffixes() : List.of());
+            item.callback.accept(new Result(outcome, statedMembers, mayHaveSuffixes ? listSuffixes() : List.of()));
         }
 
         /** One closed lock makes an operator refuse all ranges, and a statement ends after its last entry. */
@@ -186,7 +197,7 @@ final class ReleaseRound {
                 itemsByValidity -> {
                     itemsByValidity
                             .getOrDefault(false, List.of())
-                            .forEach(item -> item.callback.accept(ReleaseOutcome.INVALID, List.of()));
+                            .forEach(item -> item.callback.accept(Result.INVALID));
                     startTasks(itemsByValidity.getOrDefault(true, List.of()));
                 });
     }
@@ -196,7 +207,7 @@ final class ReleaseRound {
         for (Item item : items) {
             Committee committee = context.receiver.getRegistry().findCommittee(item.request.getCommitteeId());
             if (committee == null) {
-                item.callback.accept(ReleaseOutcome.UNAVAILABLE, List.of());
+                item.callback.accept(Result.UNAVAILABLE);
                 continue;
             }
             tasks.add(new Task(item, committee));
@@ -263,6 +274,8 @@ final class ReleaseRound {
             switch (answer.content) {
                 case StatementAnswer.Stated stated -> {
                     task.answers.add(stated);
+                    task.statedMembers =
+                            task.statedMembers.with(task.committee.operators().indexOf(answer.operator));
                     reports.addAll(task.createReleases(List.of(stated)));
                 }
                 case StatementAnswer.Refused(RefusalCode code)

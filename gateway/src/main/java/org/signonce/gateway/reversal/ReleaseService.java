@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
@@ -77,16 +76,16 @@ public final class ReleaseService {
         Map<Integer, ReleaseOutcome> outcomesByIndex = new TreeMap<>();
         IntStream.range(0, requests.size())
                 .forEach(index -> releaseRanges(
-                        orders, orderSuffixes, MAX_STATEMENTS_PER_RANGE, connectionId, requests.get(index), outcome -> {
-                            outcomesByIndex.put(index, outcome);
+                        orders, orderSuffixes, MAX_STATEMENTS_PER_RANGE, connectionId, requests.get(index), result -> {
+                            outcomesByIndex.put(index, result.outcome());
                             if (outcomesByIndex.size() == requests.size()) {
                                 callback.accept(List.copyOf(outcomesByIndex.values()));
                             }
                         }));
     }
 
-    /** Passes the outcome to {@code callback}, possibly inside the call. */
-    void releasePayment(ReleaseRequest.ReversedPayment request, Consumer<ReleaseOutcome> callback) {
+    /** Passes the result to {@code callback}, possibly inside the call. */
+    void releasePayment(ReleaseRequest.ReversedPayment request, Consumer<ReleaseRound.Result> callback) {
         releaseRanges(
                 completions,
                 completionSuffixes,
@@ -103,21 +102,21 @@ public final class ReleaseService {
             int maxDepth,
             Object client,
             ReleaseRequest request,
-            Consumer<ReleaseOutcome> callback) {
-        queue.addRequest(client, request, (outcome, suffixes) -> {
-            if (suffixes.isEmpty() || maxDepth == 0) {
-                callback.accept(outcome);
+            Consumer<ReleaseRound.Result> callback) {
+        queue.addRequest(client, request, result -> {
+            if (result.suffixes().isEmpty() || maxDepth == 0) {
+                callback.accept(result);
                 return;
             }
-            List<ReleaseOutcome> suffixOutcomes = new ArrayList<>();
-            for (ReleaseRequest suffix : suffixes) {
-                releaseRanges(suffixQueue, suffixQueue, maxDepth - 1, client, suffix, suffixOutcome -> {
-                    suffixOutcomes.add(suffixOutcome);
-                    if (suffixOutcomes.size() == suffixes.size()) {
-                        callback.accept(
-                                suffixOutcomes.contains(ReleaseOutcome.UNAVAILABLE)
-                                        ? ReleaseOutcome.UNAVAILABLE
-                                        : outcome);
+            List<ReleaseRound.Result> suffixResults = new ArrayList<>();
+            for (ReleaseRequest suffix : result.suffixes()) {
+                releaseRanges(suffixQueue, suffixQueue, maxDepth - 1, client, suffix, suffixResult -> {
+                    suffixResults.add(suffixResult);
+                    if (suffixResults.size() == result.suffixes().size()) {
+                        callback.accept(suffixResults.stream()
+                                .filter(candidate -> candidate.outcome() == ReleaseOutcome.UNAVAILABLE)
+                                .findFirst()
+                                .orElse(result));
                     }
                 });
             }
@@ -135,14 +134,13 @@ public final class ReleaseService {
             this.isForReversals = isForReversals;
         }
 
-        void addRequest(
-                Object client, ReleaseRequest request, BiConsumer<ReleaseOutcome, List<ReleaseRequest>> callback) {
-            var countingCallback = callback.andThen((outcome, _) -> countOutcome(outcome));
+        void addRequest(Object client, ReleaseRequest request, Consumer<ReleaseRound.Result> callback) {
+            var countingCallback = callback.andThen(result -> countOutcome(result.outcome()));
             if (!openRequests.tryAcquire(client, MAX_OPEN_REQUESTS)) {
-                countingCallback.accept(ReleaseOutcome.UNAVAILABLE, List.of());
+                countingCallback.accept(ReleaseRound.Result.UNAVAILABLE);
                 return;
             }
-            var item = new ReleaseRound.Item(request, countingCallback.andThen((_, _) -> openRequests.release(client)));
+            var item = new ReleaseRound.Item(request, countingCallback.andThen(_ -> openRequests.release(client)));
             queue.addItem(client, new QueuedItem(item, environment.getMonotonicMillis() + MAX_WAIT_MILLIS));
             if (!isScheduled) {
                 isScheduled = true;
@@ -156,7 +154,7 @@ public final class ReleaseService {
             while (remainingRangeCount > 0 && queue.getSize() > 0) {
                 QueuedItem queued = queue.removeNext();
                 if (queued.deadlineMillis < environment.getMonotonicMillis()) {
-                    queued.item.callback().accept(ReleaseOutcome.UNAVAILABLE, List.of());
+                    queued.item.callback().accept(ReleaseRound.Result.UNAVAILABLE);
                 } else {
                     items.add(queued.item);
                     remainingRangeCount -= queued.item.request().listRanges().size();

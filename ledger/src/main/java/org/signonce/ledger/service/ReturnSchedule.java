@@ -51,6 +51,7 @@ final class ReturnSchedule {
 
     private static final class Lane {
         final LaneKey key;
+        final long createdMillis;
         final TurnQueue queue = new TurnQueue();
 
         /** By connection, oldest first. */
@@ -67,8 +68,9 @@ final class ReturnSchedule {
 
         boolean wasOpen;
 
-        Lane(LaneKey key) {
+        Lane(LaneKey key, long createdMillis) {
             this.key = key;
+            this.createdMillis = createdMillis;
         }
 
         boolean isOpen() {
@@ -83,7 +85,8 @@ final class ReturnSchedule {
                 attemptMillisByGateway.pollFirstEntry();
             }
             if (!attemptMillisByGateway.containsKey(connectionId)) {
-                return true;
+                // A probe may end in a new lane. If every gateway probed that at once, the probes would multiply.
+                return !key.obstacle.isRefusal() || nowMillis - createdMillis >= intervalMillis;
             }
             boolean isOwnTurn = attemptMillisByGateway.firstEntry().getKey() == connectionId;
             return nowMillis - attemptMillisByGateway.lastEntry().getValue()
@@ -164,9 +167,14 @@ final class ReturnSchedule {
         if (item == null || isHeld(item)) {
             return;
         }
+        if (obstacle.kind() == ReturnObstacle.Kind.RELEASING) {
+            renewLease(item, nowMillis);
+            return;
+        }
         Lane previous = item.lane;
         Lane lane = lanesByKey.computeIfAbsent(
-                new LaneKey(PartitionKey.getCommitteeId(item.entry.partitionKey()), obstacle), Lane::new);
+                new LaneKey(PartitionKey.getCommitteeId(item.entry.partitionKey()), obstacle),
+                key -> new Lane(key, nowMillis));
         lane.memberCount++;
         detachItem(item, previous != null && previous.key.obstacle.isPassedBy(obstacle));
         item.lane = lane;
@@ -176,6 +184,17 @@ final class ReturnSchedule {
         if (lane.attemptMillisByGateway.isEmpty()) {
             lane.attemptMillisByGateway.put(connectionId, nowMillis);
         }
+    }
+
+    /** A spend that has got as far as its release leaves an earlier obstacle. The probe of a contested lane stays there. */
+    private void renewLease(Item item, long nowMillis) {
+        if (item.lane == null || item.lane.key.obstacle.isPassedBy(ReturnObstacle.RELEASING)) {
+            detachItem(item, /* opensLane= */ true);
+            item.lane = null;
+        } else if (!leases.remove(item)) {
+            return;
+        }
+        leaseSpend(item.entry.spendId(), nowMillis);
     }
 
     /**

@@ -114,6 +114,22 @@ class ReturnScheduleTest {
         assertThat(schedule.getSize()).isEqualTo(9);
     }
 
+    @Test
+    void spendThatReachesItsReleaseIsLeasedAndOpensOnlyAnEarlierObstacle() {
+        List<Hash> silent = addSpends(merchant, 1, 5);
+        silent.forEach(spendId -> schedule.recordFailure(spendId, SILENT, 1, 0));
+        List<Hash> contested = addSpends(merchant, 2, 5);
+        contested.forEach(spendId -> schedule.recordFailure(spendId, CONTESTED, 1, 0));
+
+        schedule.recordFailure(silent.getFirst(), ReturnObstacle.RELEASING, 1, 100);
+        schedule.recordFailure(contested.getFirst(), ReturnObstacle.RELEASING, 1, 100);
+
+        assertThat(takeSpends(2, 100)).containsExactlyInAnyOrderElementsOf(silent.subList(1, 5));
+        assertThat(takeSpends(2, 100 + ReturnSchedule.LEASE_MILLIS))
+                .containsAll(silent)
+                .hasSize(6);
+    }
+
     private List<Hash> takeSpends(long connectionId, long nowMillis) {
         return schedule.takeSpends(connectionId, 100, true, nowMillis);
     }

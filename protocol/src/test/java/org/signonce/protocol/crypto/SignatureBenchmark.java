@@ -68,8 +68,9 @@ public final class SignatureBenchmark {
                 }
                 batch.verify();
             }
-            micros[sample] =
-                    (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e3 / SIGNATURE_COUNT;
+            micros[sample] = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos)
+                    / 1e3
+                    / SIGNATURE_COUNT;
         }
         Arrays.sort(micros);
         System.out.printf("batch_size=%d us_per_first_payment=%.1f%n", size, micros[SAMPLE_COUNT / 2]);

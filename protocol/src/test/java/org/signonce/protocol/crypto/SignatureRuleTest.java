@@ -314,6 +314,33 @@ class SignatureRuleTest {
     }
 
     @Test
+    void decidesEachSignatureInRunsOfOneKey() {
+        for (int round = 0; round < 100; round++) {
+            List<SignedDigest> entries = new ArrayList<>();
+            while (entries.size() < 60) {
+                SigningKey key = SigningKey.generate(random);
+                for (int remaining = 1 + random.nextInt(30); remaining > 0; remaining--) {
+                    Hash digest = Hash.createRandom(random);
+                    entries.add(new SignedDigest(key.getPublicKey(), digest, key.sign(digest)));
+                }
+            }
+            assertThat(findInvalidIndexes(new VectorBatchVerifier().verify(entries)))
+                    .isEmpty();
+            int index = 1 + random.nextInt(entries.size() - 1);
+            SignedDigest original = entries.get(index);
+            // The signature is valid for its neighbor's key, whose term or point it must not use.
+            SignedDigest previous = entries.get(index - 1);
+            entries.set(index, new SignedDigest(createValid().key(), previous.digest(), previous.signature()));
+            assertThat(findInvalidIndexes(new VectorBatchVerifier().verify(entries)))
+                    .containsExactly(index);
+            entries.set(index, addToScalar(original, BigInteger.ONE));
+            entries.set(index - 1, addToScalar(previous, BigInteger.ONE.negate()));
+            assertThat(findInvalidIndexes(new VectorBatchVerifier().verify(entries)))
+                    .containsExactly(index - 1, index);
+        }
+    }
+
+    @Test
     void rejectsErrorsThatCancelInAnUnweightedSum() {
         List<SignedDigest> valid = Stream.generate(this::createValid).limit(24).toList();
         for (int index = 1; index < valid.size(); index++) {

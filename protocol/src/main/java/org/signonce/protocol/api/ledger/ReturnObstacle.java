@@ -9,10 +9,12 @@ import org.signonce.protocol.codec.Encodable;
  * Why a gateway could not return the coins of a voided spend. Spends with equal obstacles wait for the same event, so one can probe for
  * all.
  *
- * @param answeredMembers the committee indexes of the operators that voted or gave a refusal that is not retryable
+ * @param answeredMembers the committee indexes of the operators that gave a statement or, if the attempt had no release,
+ *     that voted or gave a refusal that is not retryable
  */
 public record ReturnObstacle(Kind kind, MemberSet answeredMembers) implements Encodable {
     public static final ReturnObstacle LEDGER = new ReturnObstacle(Kind.LEDGER, MemberSet.EMPTY);
+    public static final ReturnObstacle RELEASING = new ReturnObstacle(Kind.RELEASING, MemberSet.EMPTY);
     public static final ReturnObstacle HELD = new ReturnObstacle(Kind.HELD, MemberSet.EMPTY);
 
     /** In the order in which an attempt meets them. The ordinal is the encoding. */
@@ -21,6 +23,8 @@ public record ReturnObstacle(Kind kind, MemberSet answeredMembers) implements En
         LEDGER,
         /** Too few operators answered, and none refused. */
         OPERATORS,
+        /** Some operators refused, and the gateway is still collecting statements. A second report follows if they do not suffice. */
+        RELEASING,
         /** Some operators refused, and the coins have neither a quorum nor a release. */
         CONTESTED,
         /** Further answers would change nothing: an unvoided spend holds the coins, or their lock is closed. */
