@@ -225,19 +225,24 @@ final class CompletionRound {
                             : ReturnObstacle.HELD);
             return;
         }
+        // The release may outlast the spend's lease, and other spends may wait for this one's result. A final refusal
+        // comes before
+        // all operators have answered. Those that have differ in each round, so no two spends would share that
+        // obstacle.
+        listener.onObstacle(
+                request.item,
+                isRetryable
+                        ? new ReturnObstacle(ReturnObstacle.Kind.CONTESTED, refused.answeredMembers())
+                        : ReturnObstacle.RELEASING);
         if (isRetryable && !request.hasQuorumOfAnswers) {
             // A release needs the statements of k operators too.
-            failItem(request.item, new ReturnObstacle(ReturnObstacle.Kind.CONTESTED, refused.answeredMembers()));
+            listener.onFinished(request.item, /* isCompleted= */ false);
             return;
         }
-        // The release may outlast the spend's lease, and other spends may wait for this one's result. The operators
-        // that
-        // have voted so far are no obstacle to report: they differ in each round, so no two spends would share a probe.
-        listener.onObstacle(request.item, ReturnObstacle.RELEASING);
         request.releaseCoins(result -> {
-            if (result.outcome() == ReleaseOutcome.CONSUMED) {
-                listener.onFinished(request.item, /* isCompleted= */ true);
-            } else if (result.outcome() == ReleaseOutcome.UNAVAILABLE || isRetryable) {
+            if (result.outcome() == ReleaseOutcome.CONSUMED || isRetryable) {
+                listener.onFinished(request.item, /* isCompleted= */ result.outcome() == ReleaseOutcome.CONSUMED);
+            } else if (result.outcome() == ReleaseOutcome.UNAVAILABLE) {
                 failItem(request.item, new ReturnObstacle(ReturnObstacle.Kind.CONTESTED, result.statedMembers()));
             } else {
                 failItem(request.item, ReturnObstacle.HELD);

@@ -51,7 +51,7 @@ final class ReturnSchedule {
 
     private static final class Lane {
         final LaneKey key;
-        final long createdMillis;
+        final long firstProbeMillis;
         final TurnQueue queue = new TurnQueue();
 
         /** By connection, oldest first. */
@@ -68,9 +68,9 @@ final class ReturnSchedule {
 
         boolean wasOpen;
 
-        Lane(LaneKey key, long createdMillis) {
+        Lane(LaneKey key, long firstProbeMillis) {
             this.key = key;
-            this.createdMillis = createdMillis;
+            this.firstProbeMillis = firstProbeMillis;
         }
 
         boolean isOpen() {
@@ -85,8 +85,7 @@ final class ReturnSchedule {
                 attemptMillisByGateway.pollFirstEntry();
             }
             if (!attemptMillisByGateway.containsKey(connectionId)) {
-                // A probe may end in a new lane. If every gateway probed that at once, the probes would multiply.
-                return !key.obstacle.isRefusal() || nowMillis - createdMillis >= intervalMillis;
+                return nowMillis >= firstProbeMillis;
             }
             boolean isOwnTurn = attemptMillisByGateway.firstEntry().getKey() == connectionId;
             return nowMillis - attemptMillisByGateway.lastEntry().getValue()
@@ -172,9 +171,12 @@ final class ReturnSchedule {
             return;
         }
         Lane previous = item.lane;
+        // A probe may end in a new lane. If every gateway probed that at once, the probes would multiply.
+        boolean wasRefused = previous != null && previous.key.obstacle.isRefusal();
+        long firstProbeMillis = nowMillis + (wasRefused ? REFUSED_PROBE_INTERVAL_MILLIS : 0);
         Lane lane = lanesByKey.computeIfAbsent(
                 new LaneKey(PartitionKey.getCommitteeId(item.entry.partitionKey()), obstacle),
-                key -> new Lane(key, nowMillis));
+                key -> new Lane(key, firstProbeMillis));
         lane.memberCount++;
         detachItem(item, previous != null && previous.key.obstacle.isPassedBy(obstacle));
         item.lane = lane;

@@ -124,7 +124,7 @@ class ReturnScheduleTest {
         schedule.recordFailure(silent.getFirst(), ReturnObstacle.RELEASING, 1, 100);
         schedule.recordFailure(contested.getFirst(), ReturnObstacle.RELEASING, 1, 100);
 
-        assertThat(takeSpends(2, 100)).containsExactlyInAnyOrderElementsOf(silent.subList(1, 5));
+        assertThat(takeSpends(1, 100)).containsExactlyInAnyOrderElementsOf(silent.subList(1, 5));
         assertThat(takeSpends(2, 100 + ReturnSchedule.LEASE_MILLIS))
                 .containsAll(silent)
                 .hasSize(6);

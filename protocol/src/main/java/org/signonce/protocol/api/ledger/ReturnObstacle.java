@@ -9,8 +9,8 @@ import org.signonce.protocol.codec.Encodable;
  * Why a gateway could not return the coins of a voided spend. Spends with equal obstacles wait for the same event, so one can probe for
  * all.
  *
- * @param answeredMembers the committee indexes of the operators that gave a statement or, if the attempt had no release,
- *     that voted or gave a refusal that is not retryable
+ * @param answeredMembers the committee indexes of the operators that voted or gave a refusal that is not retryable; after
+ *     {@link #RELEASING}, of those that gave a statement
  */
 public record ReturnObstacle(Kind kind, MemberSet answeredMembers) implements Encodable {
     public static final ReturnObstacle LEDGER = new ReturnObstacle(Kind.LEDGER, MemberSet.EMPTY);
