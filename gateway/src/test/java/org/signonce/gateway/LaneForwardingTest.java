@@ -18,6 +18,7 @@ import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.gateway.lane.LaneMethods;
 import org.signonce.gateway.payment.PaymentOrigin;
+import org.signonce.gateway.replication.HomeMethods;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -70,6 +71,27 @@ class LaneForwardingTest {
 
         assertThat(outcomes).hasSize(20).containsOnly(PaymentOutcome.ACCEPTED);
         assertThat(listForwardTargets()).containsExactly(3);
+    }
+
+    /** The homes answer after the quorum, and at different times. */
+    @Test
+    void certificatesOfOneBatchShareABundleAlthoughTheirIdsHaveThreeHomes() {
+        fixture.simulation
+                .getNetwork()
+                .delayMessages(
+                        message -> message.isRequest() && message.hasMethod(HomeMethods.DECIDE), Duration.ofMillis(2));
+        List<PaymentRequest> taps = IntStream.range(0, 3)
+                .mapToObj(home -> fixture.createRequest(payer.signPaymentWithHome(home)))
+                .toList();
+        List<PaymentOutcome> outcomes = new ArrayList<>();
+
+        fixture.client.submitPayments(fixture.getGateway(3), taps, (_, outcome) -> outcomes.add(outcome));
+        fixture.runBatches(1);
+
+        assertThat(outcomes).hasSize(3).containsOnly(PaymentOutcome.ACCEPTED);
+        assertThat(requests)
+                .filteredOn(message -> message.request().method().name().startsWith("ledger.submit_"))
+                .hasSize(1);
     }
 
     @Test

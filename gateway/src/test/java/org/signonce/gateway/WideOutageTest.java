@@ -44,9 +44,8 @@ class WideOutageTest {
                 .allSatisfy(guarantor -> assertThat(guarantor.requestedCount).isLessThan(3 * RATE_PER_SECOND / 5));
     }
 
-    /** Terminals with three silent gateways in their own site wait for 4 s before they connect to others. */
     @ParameterizedTest
-    @CsvSource({"1, 1", "3, 8"})
+    @CsvSource({"1, 1", "3, 2"})
     void terminalsOfALostSiteMoveToOtherGateways(int gatewaysPerSite, int recoverySeconds) {
         TerminalFleet fleet = createFleet(gatewaysPerSite);
         fleet.fixture.simulation.getMachines().forEach((endpoint, machine) -> {

@@ -50,6 +50,9 @@ public final class PaymentService {
     /** Deadlines within one batch are checked at most this often. */
     private static final long DEADLINE_RESOLUTION_MILLIS = 5;
 
+    /** How long a certificate waits for the payment IDs of its batch's other homes. Each further bundle repeats the signed root of every voter. */
+    private static final Duration BUNDLE_LINGER = Duration.ofMillis(8);
+
     private final Environment environment;
     private final GatewayConfig config;
     private final Authorizer authorizer;
@@ -282,11 +285,12 @@ public final class PaymentService {
                     batch,
                     CollectionPurpose.ACCEPTANCE,
                     Duration.ofMillis(latestDeadlineMillis - nowMillis),
-                    decided -> storeCertified(decided, running));
+                    decided -> storeCertified(decided, running, running.openQueryCount > 0));
         }
     }
 
-    private void storeCertified(List<CollectionResult<PaymentAttempt>> decided, RunningBatch running) {
+    private void storeCertified(
+            List<CollectionResult<PaymentAttempt>> decided, RunningBatch running, boolean awaitsOtherHomes) {
         long nowMillis = environment.getMonotonicMillis();
         Receiver.TimeCheck timeCheck = createTimeCheck();
         List<CollectionResult.Certified<PaymentAttempt>> certified = new ArrayList<>(decided.size());
@@ -310,6 +314,12 @@ public final class PaymentService {
                     when attempt.paymentIdDecision == null
                             && attempt.getPayment().spend().isMerchantPayment() -> {
                         attempt.transitionToAwaitingPaymentId(quorum);
+                        continue;
+                    }
+                    case CollectionResult.Certified<PaymentAttempt> quorum
+                    when attempt.paymentIdDecision == Decision.THIS_SPEND && awaitsOtherHomes -> {
+                        attempt.transitionToAwaitingPaymentId(quorum);
+                        running.releaseQuorum(quorum);
                         continue;
                     }
                     case CollectionResult.Certified<PaymentAttempt> _
@@ -439,10 +449,12 @@ public final class PaymentService {
     private final class RunningBatch {
         private final List<PaymentAttempt> batch;
 
-        /** The held quorums whose payment IDs were decided in this turn of the event loop. They share one bundle. */
+        /** The held quorums whose payment IDs are decided. They share one bundle. */
         private final List<CollectionResult<PaymentAttempt>> releasedQuorums = new ArrayList<>();
 
         private Cancellable timer = Cancellable.NONE;
+        private Cancellable lingerTimer = Cancellable.NONE;
+        private int openQueryCount;
         private int unfinishedCount;
 
         RunningBatch(List<PaymentAttempt> batch) {
@@ -454,21 +466,31 @@ public final class PaymentService {
         void requestPaymentId(PaymentAttempt attempt) {
             Spend spend = attempt.getPayment().spend();
             if (spend.isMerchantPayment()) {
+                openQueryCount++;
                 paymentIds.decidePaymentId(spend, attempt.deadlineMillis, decision -> {
                     attempt.paymentIdDecision = decision;
-                    if (attempt.heldQuorum != null
-                            && releasedQuorums.add(attempt.heldQuorum)
-                            && releasedQuorums.size() == 1) {
+                    if (attempt.heldQuorum != null) {
+                        releaseQuorum(attempt.heldQuorum);
+                    }
+                    if (--openQueryCount == 0 && !releasedQuorums.isEmpty()) {
                         environment.execute(this::storeReleasedQuorums);
                     }
                 });
             }
         }
 
+        void releaseQuorum(CollectionResult<PaymentAttempt> quorum) {
+            releasedQuorums.add(quorum);
+            if (releasedQuorums.size() == 1) {
+                lingerTimer = environment.schedule(BUNDLE_LINGER, this::storeReleasedQuorums);
+            }
+        }
+
         private void storeReleasedQuorums() {
+            lingerTimer.cancel();
             List<CollectionResult<PaymentAttempt>> released = List.copyOf(releasedQuorums);
             releasedQuorums.clear();
-            storeCertified(released, this);
+            storeCertified(released, this, /* awaitsOtherHomes= */ false);
         }
 
         void finishAttempts(List<PaymentAttempt> finished) {
