@@ -22,7 +22,6 @@ import org.signonce.protocol.api.ledger.CoinUse;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
-import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
@@ -52,12 +51,6 @@ public final class QueryService {
     /** Bounds the responses of about 1 MB that are being assembled from the log. */
     private static final int MAX_LOG_READS = 32;
 
-    /**
-     * After an outage, every operator asks about every lock whose certificate is still in an outbox. Without this limit, that would
-     * take half of the event loop from the backlog, whose receipts make the lookups unnecessary.
-     */
-    static final int MAX_LOCK_LOOKUPS_PER_SECOND = 200_000;
-
     /** Computes an answer from the current state and passes it to {@code reply}, now or later. */
     @FunctionalInterface
     private interface AsyncQuery<Q, R> {
@@ -81,8 +74,6 @@ public final class QueryService {
     private final LongPolls evidencePolls;
 
     private final Counter overloadCounter;
-    private long lookupSecond;
-    private int lookupCount;
 
     public QueryService(Environment environment, Partition partition, SubmissionQueue submissions) {
         this.environment = environment;
@@ -163,17 +154,7 @@ public final class QueryService {
                                 spends,
                                 statuses,
                                 partition.getSetup().ledgerKey())));
-        serve(
-                LedgerMethods.GET_SPENT_RANGES,
-                locks -> admitLockLookups(locks.size())
-                        ? queryLocks(locks, PartitionView::getSpentRanges)
-                        : new CallResult.Failure<>(
-                                ErrorCode.OVERLOADED,
-                                "the partition answers %d lock lookups a second"
-                                        .formatted(MAX_LOCK_LOOKUPS_PER_SECOND)));
-        serve(
-                LedgerMethods.GET_CLOSED_LOCK_NUMBERS,
-                locks -> queryLocks(locks, (view, lock) -> view.getLocks().getClosedLockNumbers(lock)));
+        new LockLookupService(environment, partition).register();
         serve(
                 LedgerMethods.GET_REGISTRY,
                 _ -> new CallResult.Success<>(
@@ -343,20 +324,6 @@ public final class QueryService {
                                                                 .spend())
                                                 : SpendVerdict.INVALID_SIGNATURE)),
                         reply));
-    }
-
-    private boolean admitLockLookups(int lockCount) {
-        long second = Math.floorDiv(environment.getMonotonicMillis(), 1000);
-        lookupCount = lockCount + (second == lookupSecond ? Math.min(lookupCount, MAX_LOCK_LOOKUPS_PER_SECOND) : 0);
-        lookupSecond = second;
-        return lookupCount <= MAX_LOCK_LOOKUPS_PER_SECOND;
-    }
-
-    private <R> CallResult<List<R>> queryLocks(
-            List<LockReference> locks, BiFunction<PartitionView, LockReference, R> query) {
-        return answerIfLocal(
-                locks.stream().mapToInt(getRouting()::getLockPartition),
-                () -> DataNotLoaded.mapEach(locks, lock -> query.apply(partition.getView(), lock)));
     }
 
     private CallResult<SealedBatch> getBatch(long height) {

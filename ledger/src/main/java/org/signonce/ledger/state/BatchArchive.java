@@ -3,7 +3,6 @@ package org.signonce.ledger.state;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryFile;
@@ -76,7 +75,7 @@ public final class BatchArchive {
     private final SigningKey ledgerKey;
     private final HistoryFile history;
     private final LruCache<Batch> batches = new LruCache<>(CACHED_BATCH_COUNT);
-    /** Encoded, because a proof needs one leaf of a page, and decoded pages would be the garbage collector's largest work. */
+    /** Encoded, because the garbage collector would have to copy 3,000 objects for each decoded page. */
     private final LruCache<byte[]> leafBlobs = new LruCache<>(CACHED_PAGE_COUNT);
 
     private final LruCache<MerkleTree> subtrees = new LruCache<>(CACHED_PAGE_COUNT);
@@ -152,16 +151,20 @@ public final class BatchArchive {
         return new BlockPage(blocks, next < pointers.size() ? next : 0);
     }
 
-    /** Requires that batch {@code height} is sealed. */
+    /** Reads one leaf, because its page has 64 KiB and the locks of failed taps rarely share one. Requires a sealed batch. */
     Hash getFundingId(long height, int leafIndex) {
         long pointer = loadBatch(height)
                 .leafPages()
                 .get(leafIndex / LockIdPage.MAX_LOCK_IDS)
                 .pointer();
-        ByteReader reader = openLeafPage(pointer);
-        reader.skip(LockLeaf.BYTES
-                * Objects.checkIndex(leafIndex % LockIdPage.MAX_LOCK_IDS, SnapshotParts.readInt(reader)));
-        return LockLeaf.readFrom(reader).fundingId();
+        return history.lookUp(source -> {
+            // The page starts with its leaf count, a varint of one or two bytes.
+            int countBytes = source.readBlobPart(pointer, 0, 1)[0] < 0 ? 2 : 1;
+            int offset = countBytes + LockLeaf.BYTES * (leafIndex % LockIdPage.MAX_LOCK_IDS);
+            return LockLeaf.readFrom(new ByteReader(
+                            parameters.networkId(), source.readBlobPart(pointer, offset, LockLeaf.BYTES)))
+                    .fundingId();
+        });
     }
 
     /** Returns null until batch {@code height} is confirmed. */
@@ -240,11 +243,9 @@ public final class BatchArchive {
     }
 
     private List<LockLeaf> readLeaves(long pointer) {
-        return SnapshotParts.readAll(openLeafPage(pointer), LockLeaf::readFrom);
-    }
-
-    private ByteReader openLeafPage(long pointer) {
-        return new ByteReader(parameters.networkId(), leafBlobs.getOrLoad(pointer, history::read));
+        return SnapshotParts.readAll(
+                new ByteReader(parameters.networkId(), leafBlobs.getOrLoad(pointer, history::read)),
+                LockLeaf::readFrom);
     }
 
     private Batch loadBatch(long height) {

@@ -118,9 +118,7 @@ final class LockTable {
     int[] findRows(List<Input> inputs) {
         long[] keyHashes = new long[inputs.size()];
         Arrays.setAll(keyHashes, index -> inputs.get(index).lockId().word0());
-        int[] rows = rowsById.findCandidates(keyHashes);
-        definitions.prefetchRows(rows);
-        states.prefetchRows(rows);
+        int[] rows = prefetchRows(keyHashes);
         for (int index = 0; index < rows.length; index++) {
             Hash lockId = inputs.get(index).lockId();
             if (rows[index] != RowIndex.NO_ROW && !getId(rows[index]).equals(lockId)) {
@@ -148,7 +146,7 @@ final class LockTable {
         }
         LockEntry entry = historyIndex.findByPrefix(
                 HistoryIndex.Kind.CLOSED_LOCK, lock.idWord0(), lock.idWord1(), LockEntry::readFrom);
-        return entry != null && hasNamedCommittee(entry, lock) ? entry : null;
+        return entry != null && isNamedCommittee(entry.terms().committeeId(), lock) ? entry : null;
     }
 
     int findRow(Hash lockId) {
@@ -158,11 +156,23 @@ final class LockTable {
     /** Returns null unless {@code lock} is live. */
     @Nullable
     SpentCoins findSpentCoins(LockReference lock) {
-        int row = rowsById.find(lock.idWord0(), candidate -> {
-            Hash lockId = getId(candidate);
-            return lockId.word0() == lock.idWord0() && lockId.word1() == lock.idWord1();
-        });
-        return row != RowIndex.NO_ROW && hasNamedCommittee(getEntry(row), lock) ? getSpentCoins(row) : null;
+        int row = rowsById.find(
+                lock.idWord0(),
+                candidate -> definitions.get(candidate, ID) == lock.idWord0()
+                        && definitions.get(candidate, ID + 1) == lock.idWord1());
+        return row != RowIndex.NO_ROW && isNamedCommittee(getCommitteeId(row), lock) ? getSpentCoins(row) : null;
+    }
+
+    /** Loads the rows of the locks whose IDs start with {@code idWords} into the CPU cache, and returns the likely row of each. */
+    int[] prefetchRows(long[] idWords) {
+        int[] rows = rowsById.findCandidates(idWords);
+        definitions.prefetchRows(rows);
+        states.prefetchRows(rows);
+        return rows;
+    }
+
+    private int getCommitteeId(int row) {
+        return (int) (definitions.get(row, COMMITTEE_AND_LEAF) >>> 32);
     }
 
     /** See {@link PartitionView#getSpentPrefixEnd}. */
@@ -181,8 +191,8 @@ final class LockTable {
     }
 
     /** Access control checks only the committee that {@code lock} names. */
-    private static boolean hasNamedCommittee(LockEntry entry, LockReference lock) {
-        return entry.terms().committeeId() == PartitionKey.getCommitteeId(lock.partitionKey());
+    private static boolean isNamedCommittee(int committeeId, LockReference lock) {
+        return committeeId == PartitionKey.getCommitteeId(lock.partitionKey());
     }
 
     /** Returns the first of an owner's live locks; {@link #getNextRow} returns the others. */

@@ -189,7 +189,13 @@ public final class PartitionView {
         return data.bonds().getStatus(operator, data.registry().isConvicted(operator));
     }
 
-    public IntervalSet getSpentRanges(LockReference lock) {
+    public List<IntervalSet> listSpentRanges(List<LockReference> locks) {
+        data.locks()
+                .prefetchRows(locks.stream().mapToLong(LockReference::idWord0).toArray());
+        return locks.stream().map(this::getSpentRanges).toList();
+    }
+
+    private IntervalSet getSpentRanges(LockReference lock) {
         SpentCoins coins = data.locks().findSpentCoins(lock);
         if (coins == null) {
             return IntervalSet.ofBounds(0, Long.MAX_VALUE);

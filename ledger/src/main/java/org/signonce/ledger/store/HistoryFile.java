@@ -204,6 +204,18 @@ public final class HistoryFile {
         throw new CorruptDataException("the history has no intact blob at offset=" + offset);
     }
 
+    static byte[] readBlobPart(ByteSource source, long sizeBytes, long pointer, int offset, int length) {
+        ByteBuffer head = ByteBuffer.wrap(source.read(pointer - 1, 1 + Integer.BYTES));
+        int shortLength = Byte.toUnsignedInt(head.get());
+        int blobLength = shortLength == LONG_LENGTH_MARKER ? head.getInt() : shortLength;
+        long start = pointer - 1 + getHeaderBytes(blobLength);
+        if (offset + length > blobLength || start + blobLength > sizeBytes) {
+            throw new CorruptDataException("the history has no blob of at least %d bytes at offset=%d"
+                    .formatted(offset + length, pointer - 1));
+        }
+        return source.read(start + offset, length);
+    }
+
     static int getHeaderBytes(int length) {
         return 1 + (length >= LONG_LENGTH_MARKER ? 2 : 1) * Integer.BYTES;
     }

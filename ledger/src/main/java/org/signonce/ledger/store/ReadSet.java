@@ -14,9 +14,12 @@ import org.signonce.ledger.log.MirroredLog;
 
 /** The history that has been loaded for one computation. The event loop and a loading thread use it in turn. */
 public final class ReadSet implements HistorySource {
+    private record BlobPart(long pointer, int offset, int length) {}
+
     private final StreamAppender blobs;
     private final @Nullable MirroredLog log;
     private final Map<Long, byte[]> blobsByPointer = new HashMap<>();
+    private final Map<BlobPart, byte[]> partsByLocation = new HashMap<>();
     private final Map<Long, byte[]> commandsByPosition = new HashMap<>();
     private final Map<PointerQuery, Long> pointersByQuery = new HashMap<>();
     private final List<Function<HistorySource, ?>> missedLookups = new ArrayList<>();
@@ -36,6 +39,13 @@ public final class ReadSet implements HistorySource {
     }
 
     @Override
+    public byte[] readBlobPart(long pointer, int offset, int length) {
+        return partsByLocation.computeIfAbsent(
+                new BlobPart(pointer, offset, length),
+                _ -> HistoryFile.readBlobPart(this::readBytes, blobs.getSizeBytes(), pointer, offset, length));
+    }
+
+    @Override
     public long findPointer(PointerQuery query) {
         return pointersByQuery.computeIfAbsent(query, _ -> requireReader().findPointer(query));
     }
@@ -50,6 +60,7 @@ public final class ReadSet implements HistorySource {
 
     void clear() {
         blobsByPointer.clear();
+        partsByLocation.clear();
         commandsByPosition.clear();
         pointersByQuery.clear();
     }

@@ -1,0 +1,95 @@
+package org.signonce.ledger.service;
+
+import java.util.List;
+import java.util.function.BiFunction;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.state.PartitionView;
+import org.signonce.ledger.store.HistoryLoader;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockReference;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Responder;
+
+/**
+ * Serves the guarantors' lookups of locks that the settlement feed has not covered. They have their own queue and reading thread.
+ * Connections take turns, so hundreds of guarantors would otherwise precede each query that a failed tap's return needs.
+ */
+final class LockLookupService {
+    /**
+     * After an outage, every operator asks about every lock whose certificate is still in an outbox. Without this limit, that would
+     * take half of the event loop from the backlog, whose receipts make the lookups unnecessary.
+     */
+    private static final int MAX_LOCKS_PER_SECOND = 200_000;
+
+    private final Environment environment;
+    private final Partition partition;
+    private final QueryScheduler scheduler;
+    private final HistoryLoader loader;
+    private long currentSecond;
+    private int admittedLockCount;
+
+    LockLookupService(Environment environment, Partition partition) {
+        this.environment = environment;
+        this.partition = partition;
+        scheduler = new QueryScheduler(environment);
+        loader = partition.createLoader();
+    }
+
+    void register() {
+        serve(LedgerMethods.GET_SPENT_RANGES, PartitionView::listSpentRanges);
+        serve(
+                LedgerMethods.GET_CLOSED_LOCK_NUMBERS,
+                (view, locks) -> DataNotLoaded.mapEach(locks, view.getLocks()::getClosedLockNumbers));
+    }
+
+    private <R> void serve(
+            Method<List<LockReference>, R> method, BiFunction<PartitionView, List<LockReference>, R> lookup) {
+        environment.getNetwork().register(method, (caller, locks, responder) -> {
+            if (!partition.admit(responder)) {
+                return;
+            }
+            LedgerRouting routing = partition.getSetup().routing();
+            int index = partition.getSetup().partition();
+            if (!locks.stream().allMatch(lock -> routing.getLockPartition(lock) == index)) {
+                responder.fail(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "partition=%d does not hold the subject of the query".formatted(index));
+            } else if (!tryAdmitLocks(locks.size())
+                    || !scheduler.tryAdd(caller, onFinished -> runLookup(lookup, locks, responder, onFinished))) {
+                responder.fail(
+                        ErrorCode.OVERLOADED,
+                        "the partition looks up at most %d locks a second".formatted(MAX_LOCKS_PER_SECOND));
+            }
+        });
+    }
+
+    private boolean tryAdmitLocks(int lockCount) {
+        long second = Math.floorDiv(environment.getMonotonicMillis(), 1000);
+        admittedLockCount = second == currentSecond ? admittedLockCount : 0;
+        currentSecond = second;
+        boolean isAdmitted = admittedLockCount + lockCount <= MAX_LOCKS_PER_SECOND;
+        admittedLockCount += isAdmitted ? lockCount : 0;
+        return isAdmitted;
+    }
+
+    private <R> void runLookup(
+            BiFunction<PartitionView, List<LockReference>, R> lookup,
+            List<LockReference> locks,
+            Responder<R> responder,
+            Runnable onFinished) {
+        if (!responder.isOpen()) {
+            onFinished.run();
+            return;
+        }
+        loader.<R>query(
+                () -> new CallResult.Success<>(lookup.apply(partition.getView(), locks)),
+                result -> partition.getLog().awaitCommitted(() -> {
+                    onFinished.run();
+                    result.sendTo(responder);
+                }));
+    }
+}
