@@ -1,5 +1,7 @@
 package org.signonce.gateway;
 
+import org.signonce.gateway.TerminalFleet.Bottleneck;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -49,16 +51,26 @@ class SingleStallTest {
     @ParameterizedTest
     @EnumSource
     void stallFailsNoTap(Stall stall) {
-        assertNoTapFails(stall, 1);
+        assertNoTapFails(stall, 1, () -> new TerminalFleet(fixture, RATE_PER_SECOND, /* ignoreAdviceShare= */ 0));
     }
 
     @ParameterizedTest
     @EnumSource(names = {"GATEWAY_PAUSE", "GATEWAY_KILL", "GATEWAY_DISK_OF_400_MILLIS"})
     void stallOfOneLanesGatewayFailsNoTap(Stall stall) {
-        assertNoTapFails(stall, 3);
+        assertNoTapFails(stall, 3, () -> new TerminalFleet(fixture, RATE_PER_SECOND, /* ignoreAdviceShare= */ 0));
     }
 
-    private void assertNoTapFails(Stall stall, int groupCount) {
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "GATEWAY_PAUSE", "GATEWAY_SHORT_PAUSES", "GATEWAY_KILL", "GATEWAY_THIRD_OF_CPU", "OPERATOR_PAUSE"})
+    void stallAtHalfOfTheGatewaysCapacityFailsNoTap(Stall stall) {
+        assertNoTapFails(stall, 1, () -> {
+            var fleet = new TerminalFleet(fixture, Bottleneck.GATEWAYS.capacityPerSecond / 2, /* ignoreAdviceShare= */ 0);
+            Bottleneck.GATEWAYS.applyCosts(fixture);
+            return fleet;
+        });
+    }
+
+    private void assertNoTapFails(Stall stall, int groupCount, Supplier<TerminalFleet> fleetFactory) {
         fixture = new GatewayFixture(Long.getLong("signonce.testSeed", 1), Map.of(), groupCount);
         simulation = fixture.simulation;
         RandomGenerator random = simulation.getRandom();
@@ -68,7 +80,7 @@ class SingleStallTest {
         simulation
                 .getNetwork()
                 .delayMessages(message -> findSite(message.source()) != findSite(message.destination()), SITE_DELAY);
-        var fleet = new TerminalFleet(fixture, RATE_PER_SECOND, /* ignoreAdviceShare= */ 0);
+        TerminalFleet fleet = fleetFactory.get();
         fleet.runLoad(1, 3);
 
         Runnable endStall = startStall(stall);

@@ -50,6 +50,12 @@ final class TerminalFleet {
             this.gatewayCosts = gatewayCosts;
             this.guarantorCosts = guarantorCosts;
         }
+
+        void applyCosts(GatewayFixture fixture) {
+            fixture.gatewayMachines.forEach(machine -> machine.setCpuCosts(gatewayCosts));
+            fixture.guarantors.forEach(guarantor ->
+                fixture.simulation.getMachines().get(guarantor.endpoint).setCpuCosts(guarantorCosts));
+        }
     }
 
     private record Gate(TerminalHost host, GatewayCredential credential) {}
@@ -90,9 +96,7 @@ final class TerminalFleet {
                 new GatewayFixture(1, Map.of("ask_all_guarantors", bottleneck == Bottleneck.GUARANTORS)),
                 bottleneck.capacityPerSecond,
                 ignoreAdviceShare);
-        fixture.gatewayMachines.forEach(machine -> machine.setCpuCosts(bottleneck.gatewayCosts));
-        fixture.guarantors.forEach(guarantor ->
-                fixture.simulation.getMachines().get(guarantor.endpoint).setCpuCosts(bottleneck.guarantorCosts));
+        bottleneck.applyCosts(fixture);
     }
 
     /** Without CPU costs. {@code capacityPerSecond} is then only the unit of the load. */
