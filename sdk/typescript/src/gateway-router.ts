@@ -38,6 +38,7 @@ type Link = {
   sampleCount: number;
   lastAnswerMillis: number;
   silenceDeadlineMillis: number;
+  avoidedUntilMillis: number;
   isRecovering: boolean;
   /** An idle period has reset the state, and the gateway has not answered since. */
   isFailureForgotten: boolean;
@@ -88,6 +89,7 @@ export class GatewayRouter {
         sampleCount: 0,
         lastAnswerMillis: Number.NEGATIVE_INFINITY,
         silenceDeadlineMillis: Number.NEGATIVE_INFINITY,
+        avoidedUntilMillis: Number.NEGATIVE_INFINITY,
         isRecovering: false,
         isFailureForgotten: false,
       })),
@@ -107,10 +109,10 @@ export class GatewayRouter {
     const keptLinks = this.#sortKeptLinks(subject);
     // Within one state, an open connection counts most, and then a group of which no member has failed.
     return [...keptLinks, ...furtherLinks]
-      .map(({ endpoint, group, state }, index) => ({
+      .map(({ endpoint, group, state, avoidedUntilMillis }, index) => ({
         endpoint,
         cost:
-          STATE_COSTS[state] +
+          STATE_COSTS[state === "ready" && this.#lastUseMillis < avoidedUntilMillis ? "degraded" : state] +
           (index < keptLinks.length ? 0 : 2 + Number(excluded.some((other) => group.includes(other)))),
       }))
       .sort((first, second) => first.cost - second.cost)
@@ -205,6 +207,11 @@ export class GatewayRouter {
     };
   }
 
+  /** Treats a ready gateway as degraded. A slow gateway answers probes, so they do not end this. */
+  avoidUntil(gateway: Endpoint, endMillis: number): void {
+    this.#getLink(gateway).avoidedUntilMillis = endMillis;
+  }
+
   recordAnswer(gateway: Endpoint): void {
     const link = this.#getLink(gateway);
     link.lastAnswerMillis = performance.now();
@@ -293,7 +300,7 @@ export class GatewayRouter {
       .filter((link) => !this.#laneLinks.includes(link))
       .sort((first, second) => first.roundTripMillis - second.roundTripMillis);
     this.#standbyLinks = hasOneGroup
-      ? others
+      ? this.#spreadNearLinks(others)
       : this.#standbyGroups.flatMap((members) =>
           listNearLinks(
             members.filter((link) => others.includes(link)),
@@ -301,6 +308,12 @@ export class GatewayRouter {
           ).slice(0, 1),
         );
     this.#furtherLinks = others.filter((link) => !this.#standbyLinks.includes(link));
+  }
+
+  /** Rotates the equally near ones of `sorted`, so that they share the clients of a gateway that stalls. */
+  #spreadNearLinks(sorted: Link[]): Link[] {
+    const near = listNearLinks(this.#links.filter((link) => sorted.includes(link)));
+    return [...new Set([...rotateLeft(near, Math.floor(this.#selectionOffset * near.length)), ...sorted])];
   }
 
   /** Of equally near members a client takes the same index in every group, so that its standbys forward to other members. */

@@ -28,6 +28,7 @@ import {
   signedSpendCodec,
   spendCodec,
 } from "./objects.js";
+import { OverloadFailover } from "./overload-failover.js";
 import { paymentCodec } from "./payment-codec.js";
 import { isRetryable, type RefusalCode, refusalCodeCodec } from "./refusals.js";
 import { type Deadline, retryUntil } from "./retry.js";
@@ -210,6 +211,7 @@ export class GatewayClient {
   readonly #throttle = new TapThrottle();
   readonly #failedReleaseGateways: Endpoint[] = [];
   readonly #hedgePolicy: HedgePolicy;
+  readonly #failover: OverloadFailover;
   #isLastPaymentAccepted = false;
   #lastSpend: Spend | undefined;
 
@@ -224,6 +226,7 @@ export class GatewayClient {
         transport.call(gateway, { ...SUBMIT_PAYMENTS, isBackground }, [], PROBE_TIMEOUT_MILLIS),
       closeIdleConnection: (gateway) => transport.closeIdleConnection?.(gateway),
     });
+    this.#failover = new OverloadFailover(this.router);
   }
 
   /** Decides whether to take one more tap: not while no gateway answers, and in an overload only the advised share. */
@@ -307,6 +310,10 @@ export class GatewayClient {
             if (isTap && hasCode(outcome, "unavailable", "no_time_bound")) this.router.recordUnavailable(gateway);
             // The latency of an overtaken gateway would end the hedging that has just saved a payment.
             else if (isTap && result?.kind !== "accepted") this.#recordLatency(outcome, latencyMillis, deadline);
+            if (isTap && gateway === askedGateways[0] && !hasCode(outcome, "unavailable", "no_time_bound")) {
+              const isShortOfCapacity = hasCode(outcome, "overloaded") || isTimeout(outcome);
+              this.#failover.recordAnswer(gateway, isShortOfCapacity, this.#throttle.admitPercent < ADMIT_ALL);
+            }
             handleOutcome(gateway, outcome);
             // Only a failed tap counts: an attempt also fails when another wins.
             if (isTap && result !== undefined && (isTimeout(result) || hasCode(result, "overloaded")))

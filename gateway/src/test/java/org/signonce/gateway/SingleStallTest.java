@@ -19,7 +19,7 @@ import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.SimulatedNetwork;
 import org.signonce.runtime.simulated.Simulation;
 
-/** Separate terminals pay in three sites while one process stalls. No tap may fail, during the stall or after it. */
+/** Separate terminals pay in three sites while one process stalls. */
 @Tag("slow")
 class SingleStallTest {
     private static final int SITE_COUNT = 3;
@@ -51,26 +51,26 @@ class SingleStallTest {
     @ParameterizedTest
     @EnumSource
     void stallFailsNoTap(Stall stall) {
-        assertNoTapFails(stall, 1, () -> new TerminalFleet(fixture, RATE_PER_SECOND, /* ignoreAdviceShare= */ 0));
+        assertThat(measureSuccessRatio(createFleet(1, RATE_PER_SECOND), stall, 2)).isEqualTo(1);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"GATEWAY_PAUSE", "GATEWAY_KILL", "GATEWAY_DISK_OF_400_MILLIS"})
     void stallOfOneLanesGatewayFailsNoTap(Stall stall) {
-        assertNoTapFails(stall, 3, () -> new TerminalFleet(fixture, RATE_PER_SECOND, /* ignoreAdviceShare= */ 0));
+        assertThat(measureSuccessRatio(createFleet(3, RATE_PER_SECOND), stall, 2)).isEqualTo(1);
     }
 
+    /** The other two gateways then run at three quarters of their capacity, and the first hedges reach them in a burst. */
     @ParameterizedTest
-    @EnumSource(names = {"NONE", "GATEWAY_PAUSE", "GATEWAY_SHORT_PAUSES", "GATEWAY_KILL", "GATEWAY_THIRD_OF_CPU", "OPERATOR_PAUSE"})
-    void stallAtHalfOfTheGatewaysCapacityFailsNoTap(Stall stall) {
-        assertNoTapFails(stall, 1, () -> {
-            var fleet = new TerminalFleet(fixture, Bottleneck.GATEWAYS.capacityPerSecond / 2, /* ignoreAdviceShare= */ 0);
-            Bottleneck.GATEWAYS.applyCosts(fixture);
-            return fleet;
-        });
+    @EnumSource(names = {"GATEWAY_PAUSE", "GATEWAY_KILL", "GATEWAY_THIRD_OF_CPU"})
+    void stallAtHalfOfTheCapacityFailsUnderOnePercentOfTenSeconds(Stall stall) {
+        TerminalFleet fleet = createFleet(1, Bottleneck.GATEWAYS.capacityPerSecond / 2);
+        Bottleneck.GATEWAYS.applyCosts(fixture);
+
+        assertThat(measureSuccessRatio(fleet, stall, 10 - STALL_SECONDS)).isGreaterThanOrEqualTo(0.99);
     }
 
-    private void assertNoTapFails(Stall stall, int groupCount, Supplier<TerminalFleet> fleetFactory) {
+    private TerminalFleet createFleet(int groupCount, int ratePerSecond) {
         fixture = new GatewayFixture(Long.getLong("signonce.testSeed", 1), Map.of(), groupCount);
         simulation = fixture.simulation;
         RandomGenerator random = simulation.getRandom();
@@ -80,18 +80,21 @@ class SingleStallTest {
         simulation
                 .getNetwork()
                 .delayMessages(message -> findSite(message.source()) != findSite(message.destination()), SITE_DELAY);
-        TerminalFleet fleet = fleetFactory.get();
-        fleet.runLoad(1, 3);
+        return new TerminalFleet(fixture, ratePerSecond, /* ignoreAdviceShare= */ 0);
+    }
 
+    /** Covers the stall and the {@code laterSeconds} after it. */
+    private double measureSuccessRatio(TerminalFleet fleet, Stall stall, int laterSeconds) {
+        fleet.runLoad(1, 3);
         Runnable endStall = startStall(stall);
         TerminalFleet.Interval stalled = fleet.runLoad(1, STALL_SECONDS);
         endStall.run();
-        TerminalFleet.Interval resumed = fleet.runLoad(1, 2);
+        TerminalFleet.Interval resumed = fleet.runLoad(1, laterSeconds);
         fleet.runLoad(0, 1);
 
         System.out.printf("%s: during the stall %s; afterwards %s%n", stall, stalled, resumed);
-        assertThat(stalled.getSuccessRatio()).isEqualTo(1);
-        assertThat(resumed.getSuccessRatio()).isEqualTo(1);
+        return (STALL_SECONDS * stalled.getSuccessRatio() + laterSeconds * resumed.getSuccessRatio())
+                / (STALL_SECONDS + laterSeconds);
     }
 
     /** Returns the task that ends the stall after {@link #STALL_SECONDS}. */

@@ -35,7 +35,7 @@ final class GatewayLink {
     /** From best to worst. */
     enum State {
         READY,
-        /** It answers, but is warming up or has just refused a payment as unavailable. */
+        /** It answers, but is warming up, has just refused a payment as unavailable, or is {@linkplain OverloadFailover avoided}. */
         DEGRADED,
         /** It is silent, unreachable or takes no payments. */
         DOWN
@@ -50,6 +50,7 @@ final class GatewayLink {
     private long roundTripMillis = Long.MAX_VALUE;
     private long lastAnswerMillis = Long.MIN_VALUE;
     private long silenceDeadlineMillis = Long.MIN_VALUE;
+    private long avoidedUntilMillis = Long.MIN_VALUE;
     private int sampleCount;
     private boolean isRecovering;
     private boolean isFailureForgotten;
@@ -63,7 +64,7 @@ final class GatewayLink {
     }
 
     State getState() {
-        return state;
+        return state == State.READY && environment.getMonotonicMillis() < avoidedUntilMillis ? State.DEGRADED : state;
     }
 
     /** Returns the shortest round trip so far, or {@link Long#MAX_VALUE} before the first. */
@@ -91,6 +92,11 @@ final class GatewayLink {
             state = State.DEGRADED;
         }
         scheduleRecovery(backoff.nextDelay());
+    }
+
+    /** A slow gateway answers probes, so they do not end this. */
+    void avoidUntil(long endMillis) {
+        avoidedUntilMillis = endMillis;
     }
 
     /** One late payment must not move all traffic away from a gateway that has answered others since {@code sinceMillis}. */

@@ -317,7 +317,7 @@ public final class GatewayRouter {
         others.removeAll(new HashSet<>(laneLinks));
         others.sort(Comparator.comparingLong(GatewayLink::getRoundTripMillis));
         standbyLinks = groupCount == 1
-                ? others
+                ? spreadNearLinks(others)
                 : standbyGroups.stream()
                         .map(members ->
                                 members.stream().filter(others::contains).toList())
@@ -328,6 +328,15 @@ public final class GatewayRouter {
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
+    }
+
+    /** Rotates the equally near ones of {@code sorted}, so that they share the clients of a gateway that stalls. */
+    private List<GatewayLink> spreadNearLinks(List<GatewayLink> sorted) {
+        List<GatewayLink> near = listNearLinks(
+                links.values().stream().filter(sorted::contains).toList(), GatewayLink.ROUND_TRIP_TOLERANCE_MILLIS);
+        List<GatewayLink> rotated = new ArrayList<>(near);
+        Collections.rotate(rotated, (int) (selectionOffset * near.size()));
+        return Stream.concat(rotated.stream(), sorted.stream()).distinct().toList();
     }
 
     /** Of equally near members a client takes the same index in every group, so that its standbys forward to other members. */

@@ -37,6 +37,7 @@ public final class PaymentDispatcher {
     private final GatewayClient client;
     private final TapThrottle throttle;
     private final HedgePolicy hedgePolicy;
+    private final OverloadFailover failover;
     private final long hedgeDelayMillis;
     private final SequencedMap<GatewayLink, Call> unsentCalls = new LinkedHashMap<>();
     private long lastPartitionKey;
@@ -54,6 +55,7 @@ public final class PaymentDispatcher {
         private boolean isHedged;
         private boolean isFinished;
         private boolean isAccepted;
+        private boolean isCancelled;
 
         private Dispatch(
                 PaymentRequest request, long startMillis, long deadlineMillis, Consumer<PaymentOutcome> callback) {
@@ -65,6 +67,7 @@ public final class PaymentDispatcher {
 
         /** Stops further attempts and suppresses the callback. An attempt that was sent may still be accepted. */
         public void cancel() {
+            isCancelled = !isFinished;
             isFinished = true;
         }
 
@@ -85,6 +88,7 @@ public final class PaymentDispatcher {
         this.router = router;
         this.client = new GatewayClient(environment, 2 * REPLY_MARGIN_MILLIS + LATE_REPLY_MILLIS);
         this.throttle = new TapThrottle(environment);
+        this.failover = new OverloadFailover(environment);
         this.hedgePolicy = new HedgePolicy(environment, router, hedgeDelayMillis);
         this.hedgeDelayMillis = hedgeDelayMillis;
     }
@@ -290,6 +294,12 @@ public final class PaymentDispatcher {
             } else if (nowMillis < dispatch.deadlineMillis + LATE_REPLY_MILLIS) {
                 link.recordAnswer();
                 recordLatency(dispatch, link, outcome, nowMillis - sentMillis);
+            }
+            if (!isUnavailable && dispatch.request.credential() != null && link.endpoint.equals(dispatch.gateways.getFirst())) {
+                failover.recordAnswer(
+                        link,
+                        refusal == RefusalCode.OVERLOADED || (isTimeout(outcome) && !dispatch.isCancelled),
+                        throttle.getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL);
             }
             if (isTimeout(outcome) && dispatch.isAccepted && link.endpoint.equals(dispatch.gateways.getFirst())) {
                 // Another gateway had capacity, so the advice of this one concerns only its own fault.

@@ -1,5 +1,6 @@
 package org.signonce.client.terminal;
 
+import org.signonce.runtime.rpc.Endpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -78,15 +79,43 @@ class PaymentDispatcherTest {
         assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.ACCEPTED);
     }
 
-    /** A gateway with a slow disk, or without a path to the guarantors, answers probes at once and payments at their timeout. */
     @Test
-    void keepsHedgingPastAGatewayAtWhichEveryPaymentTimesOut() {
-        gateways.admitPercent = 5;
+    void leavesAGatewayThatAloneStaysOverloadedAfterAFailedTap() {
+        Endpoint slowGateway = fixture.selectGateway();
+        gateways.admitPercentByGateway.put(slowGateway, 20);
+        gateways.outcomeByGateway.put(slowGateway, OVERLOADED);
         gateways.paymentOutcome = OVERLOADED;
         dispatchPayment();
         gateways.paymentOutcome = PaymentOutcome.ACCEPTED;
-        gateways.outcomeByGateway.put(fixture.selectGateway(), PaymentOutcome.TIMED_OUT);
-        gateways.delayByGateway.put(fixture.selectGateway(), Duration.ofMillis(TIMEOUT_MILLIS - 10));
+
+        assertThat(dispatchPayment()).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(countAdmittedOfThousand()).isEqualTo(1_000);
+    }
+
+    @Test
+    void returnsToItsGatewayIfAnotherAdvisesAgainstTapsToo() {
+        Endpoint ownGateway = fixture.selectGateway();
+        gateways.admitPercent = 20;
+        gateways.paymentOutcome = OVERLOADED;
+        dispatchPayment();
+        assertThat(fixture.selectGateway()).isNotEqualTo(ownGateway);
+
+        for (int index = 0; index < 5; index++) {
+            dispatchPayment();
+            assertThat(fixture.selectGateway()).isEqualTo(ownGateway);
+        }
+    }
+
+    /** A gateway with a slow disk, or without a path to the guarantors, answers probes at once and payments at their timeout. */
+    @Test
+    void keepsHedgingPastAGatewayAtWhichEveryPaymentTimesOut() {
+        Endpoint faultyGateway = fixture.selectGateway();
+        gateways.admitPercentByGateway.put(faultyGateway, 5);
+        gateways.paymentOutcome = OVERLOADED;
+        dispatchPayment();
+        gateways.paymentOutcome = PaymentOutcome.ACCEPTED;
+        gateways.outcomeByGateway.put(faultyGateway, PaymentOutcome.TIMED_OUT);
+        gateways.delayByGateway.put(faultyGateway, Duration.ofMillis(TIMEOUT_MILLIS - 10));
 
         assertThat(Stream.generate(this::dispatchPayment).limit(5)).containsOnly(PaymentOutcome.ACCEPTED);
         assertThat(countAdmittedOfThousand()).isEqualTo(1_000);
@@ -120,6 +149,8 @@ class PaymentDispatcherTest {
         gateways.paymentOutcome = OVERLOADED;
         dispatchPayment();
         gateways.admitPercentByGateway.put(gateways.submissions.getFirst().gateway(), 5);
+        // The terminal avoids that gateway until then.
+        fixture.runMillis(1_000);
         dispatchPayment();
         assertThat(countAdmittedOfThousand()).isLessThan(100);
 
