@@ -1,7 +1,5 @@
 package org.signonce.gateway;
 
-import org.signonce.gateway.TerminalFleet.Bottleneck;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.gateway.TerminalFleet.Bottleneck;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.DelayRange;
@@ -51,13 +50,15 @@ class SingleStallTest {
     @ParameterizedTest
     @EnumSource
     void stallFailsNoTap(Stall stall) {
-        assertThat(measureSuccessRatio(createFleet(1, RATE_PER_SECOND), stall, 2)).isEqualTo(1);
+        assertThat(measureSuccessRatio(createFleet(1, RATE_PER_SECOND), stall, 2))
+                .isEqualTo(1);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"GATEWAY_PAUSE", "GATEWAY_KILL", "GATEWAY_DISK_OF_400_MILLIS"})
     void stallOfOneLanesGatewayFailsNoTap(Stall stall) {
-        assertThat(measureSuccessRatio(createFleet(3, RATE_PER_SECOND), stall, 2)).isEqualTo(1);
+        assertThat(measureSuccessRatio(createFleet(3, RATE_PER_SECOND), stall, 2))
+                .isEqualTo(1);
     }
 
     /** The other two gateways then run at three quarters of their capacity, and the first hedges reach them in a burst. */

@@ -54,7 +54,7 @@ final class TerminalFleet {
         void applyCosts(GatewayFixture fixture) {
             fixture.gatewayMachines.forEach(machine -> machine.setCpuCosts(gatewayCosts));
             fixture.guarantors.forEach(guarantor ->
-                fixture.simulation.getMachines().get(guarantor.endpoint).setCpuCosts(guarantorCosts));
+                    fixture.simulation.getMachines().get(guarantor.endpoint).setCpuCosts(guarantorCosts));
         }
     }
 

@@ -295,7 +295,9 @@ public final class PaymentDispatcher {
                 link.recordAnswer();
                 recordLatency(dispatch, link, outcome, nowMillis - sentMillis);
             }
-            if (!isUnavailable && dispatch.request.credential() != null && link.endpoint.equals(dispatch.gateways.getFirst())) {
+            if (!isUnavailable
+                    && dispatch.request.credential() != null
+                    && link.endpoint.equals(dispatch.gateways.getFirst())) {
                 failover.recordAnswer(
                         link,
                         refusal == RefusalCode.OVERLOADED || (isTimeout(outcome) && !dispatch.isCancelled),

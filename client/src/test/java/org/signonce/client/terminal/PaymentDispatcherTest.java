@@ -1,6 +1,5 @@
 package org.signonce.client.terminal;
 
-import org.signonce.runtime.rpc.Endpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -15,6 +14,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.runtime.rpc.Endpoint;
 
 class PaymentDispatcherTest {
     private static final int TIMEOUT_MILLIS = 300;

@@ -71,6 +71,7 @@ final class VoteRound<T extends CertificateRequest> {
     private @Nullable Duration baseLatency;
 
     private boolean isHedged;
+    private boolean hasHedgedTwice;
     private boolean isLastVoteFromHedge;
 
     /** What all rounds of one receiver share. */
@@ -344,7 +345,9 @@ final class VoteRound<T extends CertificateRequest> {
         Map<Integer, BitSet> indexesByMember = new LinkedHashMap<>();
         memberCountsToAsk.forEach((tally, memberCount) -> {
             MemberSet unasked = rule.getUnasked(tally);
-            for (int rank = 0, chosenCount = 0; chosenCount < memberCount; rank++) {
+            // A deadline has no time for a third hedge.
+            int requestCount = hasHedgedTwice ? unasked.size() : memberCount;
+            for (int rank = 0, chosenCount = 0; chosenCount < requestCount; rank++) {
                 if (unasked.contains(ranking[rank])) {
                     indexesByMember
                             .computeIfAbsent(ranking[rank], _ -> new BitSet())
@@ -379,6 +382,7 @@ final class VoteRound<T extends CertificateRequest> {
             markCallsAsLate(lateMembers);
             lateMembers.stream().mapToObj(committee.operators()::get).forEach(context.guarantors::recordLateRound);
             context.hedgedRounds.add(isHedged ? 0 : 1);
+            hasHedgedTwice = isHedged;
             isHedged = true;
         }
         // A running verification can still cause further calls.
