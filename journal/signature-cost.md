@@ -83,3 +83,16 @@ compiled. It then runs 16,000 signatures through every branch, invalid ones incl
 
 With `-XX:FreqInlineSize=60 -XX:InlineSmallCode=500 -XX:MaxInlineLevel=9` the last figure was 3.8 s in one run, and the code
 was still vectorized.
+
+## One key term for the ledger's proofs
+
+With 40 million wallets most payments are a lock's first, so a batch holds as many lock proofs as owners' signatures, all of the ledger's key. Consecutive signatures of one key
+now share the key's square root and its term, whose scalar is their sum. `SignatureBenchmark` ran three times for each version, with all versions sharing one core of a busy AVX2 machine:
+
+| Microseconds | Before | Shared term | Also blended table rows |
+|---|---|---|---|
+| A first payment, in a batch of 128 | 17.3, 19.5, 20.5 | 11.8, 12.5, 12.8 | 12.2, 14.0, 15.1 |
+| A signature with a hint, in a batch of 64 distinct keys | 10.1, 11.6, 12.7 | 10.3, 13.5, 15.1 | 10.1, 11.9, 12.1 |
+
+The second row is within the noise. The last column loaded table rows with vector blends instead of scalar copies, because the profile gave that method a fifth of the time.
+It gained nothing, so the profile had probably charged it with the multiplications' latency. It is in b5bef050, and a later commit removes it. Turning off the Vector API's bounds checks gained nothing either.

@@ -79,3 +79,24 @@ A release now handles the answers of each 100 ms together, with one signature ba
 
 The question: with lanes, does one gateway group carry its 20,000/s at 36-of-60 with its share of the races, and how far above that? The gateways' tunnels and the
 round trips decide this, so one machine cannot answer it. The smallest fleet has each operator's three nodes on one machine with 3 cores: 70 machines with 220 cores.
+
+### First run (01aa0e0c)
+
+It had lanes, tallies for each batch, compact bundles, settlement by receipt and the new admission rule, 3 million wallets and 17 races a second.
+
+| Offered/s | Accepted/s in each 10 s | Success in each 10 s | p50, ms |
+|---|---|---|---|
+| 10,000 | 8,700 to 10,000 | 0.73 to 0.998 | 102 to 144 |
+| 20,000 | 13,100 to 20,300 | 0.38 to 0.995 | 122 to 166 |
+| 30,000 and 40,000 | 7,000 to 20,800 | 0.07 to 0.45 | 173 to 237 |
+
+Hosts withheld 25 to 55% of the gateways, the ledger's primary and the generators for 10 to 30 s at a time, and the worst intervals at 10,000/s coincide with that.
+The drain did not finish in six minutes, so **this history was not checked either**. The run showed two faults that no smaller test had.
+
+**Stuck races were probed in a loop.** A spend whose release needs the dead operator's statement stays listed, and spends with the same obstacle are meant to share one probe a second.
+But the obstacle was the set of operators that had answered when the vote round became hopeless, which at 60 operators differs every time. So each spend had a group of its own, which every gateway
+probed at once, and each probe made a new group. After a minute each gateway started 200 releases a second: about 40% of its bytes and of its workers' time, and a third of the ledger's.
+The obstacle is now the set of operators that gave statements. With 20 such spends at 18-of-30, `GatewayReleaseTest` counted 1,304 statement requests for each operator in 20 s before, and at most 25 after.
+
+**Returns stalled after the overload.** The ledger's list of voided spends was full. Terminals repeated 6,600 reversals a second, which kept the ledger slow, and a slow ledger kept the
+gateways' rate of returns at its minimum. Six minutes after the load had ended, 49 taps a second returned, and 160,000 had not.

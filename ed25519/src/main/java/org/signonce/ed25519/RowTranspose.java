@@ -6,19 +6,12 @@ import static org.signonce.ed25519.VectorField.SPECIES;
 
 import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorMask;
 
 /** Moves field elements between the lanes of a {@link VectorField} element and table rows of {@code LIMBS} adjacent limbs. */
 final class RowTranspose {
     // The selectors that interleave the lower or the upper halves of two vectors.
     private static final DoubleVector LOWER = createInterleaving(0);
     private static final DoubleVector UPPER = createInterleaving(LANES / 2);
-
-    private static final VectorMask<Double> ODD_LANES = VectorMask.fromLong(SPECIES, 0b1010);
-    private static final VectorMask<Double> UPPER_LANES = VectorMask.fromLong(SPECIES, 0b1100);
-
-    /** Vector loads of the first and the last row read outside them. */
-    private static final int PADDING = LANES;
 
     private RowTranspose() {}
 
@@ -30,43 +23,36 @@ final class RowTranspose {
         return DoubleVector.fromArray(SPECIES, indexes, 0);
     }
 
+    /** The table is padded, because a vector load of the last row reads past it. */
     static double[] allocateTable(int rowCount) {
-        return new double[PADDING + rowCount * LIMBS + PADDING];
-    }
-
-    private static int getOffset(int reference, int toggle, int shift) {
-        return PADDING + ((reference ^ toggle) >> shift) * LIMBS;
+        return new double[rowCount * LIMBS + LANES];
     }
 
     static void storeRow(double[] table, int row, double[] element, int lane, double sign) {
         for (int limb = 0; limb < LIMBS; limb++) {
-            table[PADDING + row * LIMBS + limb] = element[limb * LANES + lane] * sign;
+            table[row * LIMBS + limb] = element[limb * LANES + lane] * sign;
         }
     }
 
     /** Loads row {@code (references[start + lane] ^ toggle) >> shift} of {@code table} into each lane of {@code result}. */
     static void loadRows(double[] result, double[] table, int[] references, int start, int toggle, int shift) {
-        if (LANES == 4) {
-            blendRows(result, table, references, start, toggle, shift);
-            return;
-        }
         if (LANES != 8) {
             for (int lane = 0; lane < LANES; lane++) {
-                int offset = getOffset(references[start + lane], toggle, shift);
+                int offset = ((references[start + lane] ^ toggle) >> shift) * LIMBS;
                 for (int limb = 0; limb < LIMBS; limb++) {
                     result[limb * LANES + lane] = table[offset + limb];
                 }
             }
             return;
         }
-        DoubleVector row0 = DoubleVector.fromArray(SPECIES, table, getOffset(references[start], toggle, shift));
-        DoubleVector row1 = DoubleVector.fromArray(SPECIES, table, getOffset(references[start + 1], toggle, shift));
-        DoubleVector row2 = DoubleVector.fromArray(SPECIES, table, getOffset(references[start + 2], toggle, shift));
-        DoubleVector row3 = DoubleVector.fromArray(SPECIES, table, getOffset(references[start + 3], toggle, shift));
-        DoubleVector row4 = DoubleVector.fromArray(SPECIES, table, getOffset(references[start + 4], toggle, shift));
-        DoubleVector row5 = DoubleVector.fromArray(SPECIES, table, getOffset(references[start + 5], toggle, shift));
-        DoubleVector row6 = DoubleVector.fromArray(SPECIES, table, getOffset(references[start + 6], toggle, shift));
-        DoubleVector row7 = DoubleVector.fromArray(SPECIES, table, getOffset(references[start + 7], toggle, shift));
+        DoubleVector row0 = DoubleVector.fromArray(SPECIES, table, ((references[start] ^ toggle) >> shift) * LIMBS);
+        DoubleVector row1 = DoubleVector.fromArray(SPECIES, table, ((references[start + 1] ^ toggle) >> shift) * LIMBS);
+        DoubleVector row2 = DoubleVector.fromArray(SPECIES, table, ((references[start + 2] ^ toggle) >> shift) * LIMBS);
+        DoubleVector row3 = DoubleVector.fromArray(SPECIES, table, ((references[start + 3] ^ toggle) >> shift) * LIMBS);
+        DoubleVector row4 = DoubleVector.fromArray(SPECIES, table, ((references[start + 4] ^ toggle) >> shift) * LIMBS);
+        DoubleVector row5 = DoubleVector.fromArray(SPECIES, table, ((references[start + 5] ^ toggle) >> shift) * LIMBS);
+        DoubleVector row6 = DoubleVector.fromArray(SPECIES, table, ((references[start + 6] ^ toggle) >> shift) * LIMBS);
+        DoubleVector row7 = DoubleVector.fromArray(SPECIES, table, ((references[start + 7] ^ toggle) >> shift) * LIMBS);
         // Three rounds of interleaving transpose the rows. The digits name rows in the first round and limbs in the
         // second.
         DoubleVector lower04 = LOWER.selectFrom(row0, row4);
@@ -85,20 +71,5 @@ final class RowTranspose {
         UPPER.selectFrom(even23, odd23).intoArray(result, 3 * LANES);
         LOWER.selectFrom(even45, odd45).intoArray(result, 4 * LANES);
         UPPER.selectFrom(even45, odd45).intoArray(result, 5 * LANES);
-    }
-
-    /** For four lanes. AVX2 has no fast permutation of two vectors, so each row is loaded where its limb falls into its lane. */
-    private static void blendRows(double[] result, double[] table, int[] references, int start, int toggle, int shift) {
-        int offset0 = getOffset(references[start], toggle, shift);
-        int offset1 = getOffset(references[start + 1], toggle, shift) - 1;
-        int offset2 = getOffset(references[start + 2], toggle, shift) - 2;
-        int offset3 = getOffset(references[start + 3], toggle, shift) - 3;
-        for (int limb = 0; limb < LIMBS; limb++) {
-            DoubleVector lower = DoubleVector.fromArray(SPECIES, table, offset0 + limb)
-                    .blend(DoubleVector.fromArray(SPECIES, table, offset1 + limb), ODD_LANES);
-            DoubleVector upper = DoubleVector.fromArray(SPECIES, table, offset2 + limb)
-                    .blend(DoubleVector.fromArray(SPECIES, table, offset3 + limb), ODD_LANES);
-            lower.blend(upper, UPPER_LANES).intoArray(result, limb * LANES);
-        }
     }
 }
