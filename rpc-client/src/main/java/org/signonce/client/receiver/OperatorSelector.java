@@ -95,7 +95,8 @@ final class OperatorSelector {
         ranking = MemberSet.ofAll(committeeSize).stream().toArray();
     }
 
-    Selection selectMembers(int requiredVotes, MemberSet excluded, long nowNanos) {
+    /** @param isCompletion a completion may ask convicted members, so its quorum does not become the usual one */
+    Selection selectMembers(int requiredVotes, MemberSet excluded, boolean isCompletion, long nowNanos) {
         int quorumSize = requiredVotes + requiredVotes / VOTES_PER_SURPLUS_MEMBER;
         MemberSet quorum = MemberSet.EMPTY;
         MemberSet probes = MemberSet.EMPTY;
@@ -114,7 +115,7 @@ final class OperatorSelector {
                 }
             }
         }
-        usualQuorum = hasSubstitute ? usualQuorum : quorum;
+        usualQuorum = hasSubstitute || isCompletion ? usualQuorum : quorum;
         return new Selection(quorum, probes);
     }
 

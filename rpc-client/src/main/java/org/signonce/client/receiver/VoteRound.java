@@ -149,13 +149,14 @@ final class VoteRound<T extends CertificateRequest> {
     }
 
     void start() {
-        MemberSet excluded = createRule().excluded();
+        TallyRule rule = createRule();
+        MemberSet excluded = rule.excluded();
         if (committee.size() - excluded.size() >= committee.threshold()) {
             int requiredVotes = context.options.askAllGuarantors() ? committee.size() : 0;
             for (VoteTally tally : table.getTallies()) {
                 requiredVotes = Math.max(requiredVotes, tally.requiredVotes);
             }
-            OperatorSelector.Selection selection = selector.selectMembers(requiredVotes, excluded, startNanos);
+            OperatorSelector.Selection selection = selector.selectMembers(requiredVotes, excluded, rule.isCompletion(), startNanos);
             BitSet abandoned = table.findAbandonedIndexes();
             selection.quorum().stream().forEach(member -> askMember(member, batch.getAllIndexes(), abandoned, true));
             selection.probes().stream().forEach(member -> askMember(member, batch.getAllIndexes(), abandoned, false));

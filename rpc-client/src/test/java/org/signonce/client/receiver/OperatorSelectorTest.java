@@ -51,6 +51,23 @@ class OperatorSelectorTest {
     }
 
     @Test
+    void completionThatAsksAConvictedMemberDisplacesNoOther() {
+        runRounds(1_000, member -> member == 0 ? 1 : 20);
+        MemberSet convicted = MemberSet.of(0);
+        MemberSet usualQuorum = selector.selectMembers(5, convicted, false, nowNanos).quorum();
+        int standby = MemberSet.ofAll(7).subtract(usualQuorum).subtract(convicted).stream()
+                .findFirst()
+                .orElseThrow();
+        nowNanos += 100 * ROUND_INTERVAL_NANOS;
+        selector.recordSample(standby, new OperatorSelector.Sample(10, 0, false), nowNanos);
+
+        selector.selectMembers(5, MemberSet.EMPTY, true, nowNanos);
+
+        assertThat(selector.selectMembers(5, convicted, false, nowNanos).quorum())
+                .isEqualTo(usualQuorum);
+    }
+
+    @Test
     void slowMembersRankAboveFailingOnes() {
         runRounds(3_000, member -> member >= 5 ? 170 : 10);
 
@@ -63,14 +80,14 @@ class OperatorSelectorTest {
     }
 
     private MemberSet selectQuorum() {
-        return selector.selectMembers(5, MemberSet.EMPTY, nowNanos).quorum();
+        return selector.selectMembers(5, MemberSet.EMPTY, false, nowNanos).quorum();
     }
 
     /** Returns the quorums that were selected. */
     private Set<MemberSet> runRounds(int roundCount, IntToDoubleFunction latencyMillisByMember) {
         Set<MemberSet> quorums = new HashSet<>();
         for (int round = 0; round < roundCount; round++) {
-            OperatorSelector.Selection selection = selector.selectMembers(5, MemberSet.EMPTY, nowNanos);
+            OperatorSelector.Selection selection = selector.selectMembers(5, MemberSet.EMPTY, false, nowNanos);
             quorums.add(selection.quorum());
             nowNanos += ROUND_INTERVAL_NANOS;
             selection.quorum().union(selection.probes()).stream()
