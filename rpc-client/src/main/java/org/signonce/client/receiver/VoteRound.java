@@ -156,7 +156,8 @@ final class VoteRound<T extends CertificateRequest> {
             for (VoteTally tally : table.getTallies()) {
                 requiredVotes = Math.max(requiredVotes, tally.requiredVotes);
             }
-            OperatorSelector.Selection selection = selector.selectMembers(requiredVotes, excluded, rule.isCompletion(), startNanos);
+            OperatorSelector.Selection selection =
+                    selector.selectMembers(requiredVotes, excluded, rule.isCompletion(), startNanos);
             BitSet abandoned = table.findAbandonedIndexes();
             selection.quorum().stream().forEach(member -> askMember(member, batch.getAllIndexes(), abandoned, true));
             selection.probes().stream().forEach(member -> askMember(member, batch.getAllIndexes(), abandoned, false));

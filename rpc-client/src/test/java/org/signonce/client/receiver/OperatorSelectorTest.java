@@ -54,7 +54,8 @@ class OperatorSelectorTest {
     void completionThatAsksAConvictedMemberDisplacesNoOther() {
         runRounds(1_000, member -> member == 0 ? 1 : 20);
         MemberSet convicted = MemberSet.of(0);
-        MemberSet usualQuorum = selector.selectMembers(5, convicted, false, nowNanos).quorum();
+        MemberSet usualQuorum =
+                selector.selectMembers(5, convicted, false, nowNanos).quorum();
         int standby = MemberSet.ofAll(7).subtract(usualQuorum).subtract(convicted).stream()
                 .findFirst()
                 .orElseThrow();
