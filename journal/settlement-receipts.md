@@ -36,6 +36,22 @@ a failed poll means no receipts, and lookups already serve whatever has none. It
 - **After a ledger outage** every operator would look up every lock whose certificate is still in an outbox, and take half of the ledger's event loop from the backlog. A partition now answers 200,000 lookups a second, a
   sweep pauses its lookups for a second after a refusal, and a primary keeps its trees for up to 30 minutes or a 32nd of `max_table_bytes`.
 
+## Measurements
+
+One run each of 200c4f94 without and with this change, on six cores of a shared Zen 3 machine: 3-of-3 with three nodes each, 4,000 transfers a second, and locks of ten fares. The CPU is that of the
+settling code in 35 s of profiles, the audit included. Both histories were correct. The run with receipts lost 0.4% of its taps in the two seconds in which the profiler attached; the other lost none.
+
+| | Lookups | Receipts |
+|---|---|---|
+| Guarantors, for each vote, all three members | 10.9 µs | 8.9 µs |
+| Ledger's primary, for each transfer | 4.6 µs | 2.2 µs |
+| Locks that one node had closed at the end | 12,878 | 12,615 |
+| Locks that a primary looked up, for 568,000 votes | Not counted | 38,400, which is what the audit alone asks on a backup |
+
+The guarantors gain little. I had expected more, but a lookup was never their main cost: three members must still load, coalesce and store each lock.
+
+On one lane of 36-of-60 on real machines, receipts covered 80 to 90% of a healthy operator's votes in a run in which many taps failed. A node that I sampled looked up 700 locks a second while those taps waited for their return.
+
 ## Checks
 
 | Test | Shows |
