@@ -93,6 +93,17 @@ class IdleConnectionTest {
     }
 
     @Test
+    void shouldReplaceASilentSocketOnlyTwoSecondsAfterItsLastInput() {
+        long startNanos = System.nanoTime();
+        submit(ECHO, new byte[0]).join().getOrThrow();
+        nat.forgetConnections();
+
+        submit(ECHO.asRepeatable(), new byte[0]).join().getOrThrow();
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
+    }
+
+    @Test
     void shouldKeepTheConnectionToAPausedServer() {
         fixture.server.execute(
                 () -> LockSupport.parkNanos(Duration.ofMillis(500).toNanos()));
