@@ -70,9 +70,12 @@ Committing on the event loop would save two switches. It was not tried, because 
 | The order of eviction is updated only for an eviction. Before, each read updated two linked sets under two locks | 2.7% |
 | `TCP_INFO` is read only if the thread's previous poll is over 10 ms old | 1.5% |
 | Timers share buckets of up to 1 ms, instead of Netty's heap | 3% of the load generator |
+| An API key's digits are checked by a loop, not by a stream | 0.4% |
 
 Not changed:
 
+- BoringSSL's memory is on small pages, since `glibc.malloc.hugetlb` covers only the main arena. With `glibc.malloc.arena_max=1` all of it was on huge pages,
+  and the I/O threads took the same 224 ms/s, in one overloaded cluster with 14,000 terminals. So the misses are not those of the TLB.
 - Verifying a token is 0.6% of a gateway: three SHA-256 blocks. A cache of 14,000 tokens would take as long in cache misses.
 - Netty's pooled allocator cost the same as the adaptive one, in one cluster: 427 against 424 ms/s.
 - An HTTP tap takes the event loop about twice as long as a binary one. Its JSON is parsed there, because the request is authenticated before
