@@ -93,7 +93,7 @@ public final class EnvironmentBuilder {
         return this;
     }
 
-    /** Lets input and timers wait up to 2 ms so that they share a wake-up, for a thread that acts as thousands of clients. */
+    /** Lets input and timers wait up to 1 ms so that they share a wake-up, for a thread that acts as thousands of clients. */
     public EnvironmentBuilder paceEventLoop() {
         this.pacesEventLoop = true;
         return this;

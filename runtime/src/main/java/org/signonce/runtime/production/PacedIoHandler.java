@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * task from another thread, and input after an idle interval, are handled at once. See journal/wake-ups.md.
  */
 final class PacedIoHandler implements IoHandler {
-    private static final long CLIENT_INTERVAL_NANOS = 2_000_000;
+    private static final long CLIENT_INTERVAL_NANOS = 1_000_000;
 
     /**
      * A gateway starts its batches at multiples of 10 ms on the wall clock. Its I/O threads poll just before those, so a
