@@ -50,5 +50,9 @@ that already serves, and an unprivileged process cannot raise its compiler threa
 
 ## Collections
 
-Loading classes started three collections in each node, the last ones under load. `MetaspaceSize` avoids them. A gateway's young collections take 8 to 22 ms every 8 s on a
-machine of its own. They were not changed.
+Loading classes started three collections in each node, the last ones under load. `MetaspaceSize` avoids them. Two costs remain, both seen in one run of a 36-of-60 lane on separate machines:
+
+- A gateway's young collections take 20 to 50 ms every 4 to 8 s, nearly all of it copying. A concurrent collector was not tried.
+- A heap that has outgrown its initial size has no headroom, because it grows only by the regions that it needs. G1 then marks back to back. A ledger node with 620 MB
+  live spent 6% of its CPU on collections, and 25 to 30% in an overload. Headroom by default would raise the resident memory, and each expansion is touched inside a pause.
+  So the [operator guide](../docs/operator-guide.md#jvm-options) recommends an initial size for large state.

@@ -44,7 +44,11 @@ The last is the default. Three things make it possible:
 
 The wrong guess was that a thread for outbound TLS would relieve the loop of any gateway. A batch has about 24 small messages, and each then takes
 two wake-ups instead of one. The loop gained nothing, and the process lost 2 ms per batch. What such a thread removes grows with the bytes, so a
-gateway gets one for every 16 operators. That threshold is an estimate from 1.2 µs per kB sent.
+gateway gets one for every 16 operators. That threshold is an estimate from 1.2 µs per kB sent. In one run of a 36-of-60 lane on separate machines, the peer
+threads took 16% of a gateway's CPU and its event loop 26%. About 11 of those 16 points are TLS and sockets, which the loop would otherwise do.
+
+The load generator's threads poll every 1 ms instead of 2, since a real terminal does not wait for a poll at all. By calculation that takes 1.5 ms off
+a tap and adds 25 µs of CPU per thread and millisecond. It was not measured by itself.
 
 ## A commit
 
