@@ -35,6 +35,7 @@ final class SlotArray {
     private static final int PROVEN_ID_WORD = 8;
 
     private static final int STRIDE = 9;
+    private static final int APPENDED_RECORD_BYTES = 40;
     private static final long FREE_SEQUENCE = -1;
     private static final int FALLBACK_TIME_BITS = Long.SIZE - KEY_BITS;
     /** Stands for every time from the year 2109 on. */
@@ -120,10 +121,15 @@ final class SlotArray {
         return slot == ABSENT ? 0 : get(slot, 0) + get(slot, STRIDE - 1);
     }
 
-    /** Returns the last byte of the value of {@code slot}, after which a record would be appended, or 0. */
+    /** Reads the cache lines into which a record would be appended to the value of {@code slot}. */
     int prefetchValue(int slot) {
         int length = slot == ABSENT ? 0 : getValueLength(slot);
-        return length == 0 ? 0 : getValueArray(slot)[getValueOffset(slot) + length - 1];
+        if (length == 0) {
+            return 0;
+        }
+        byte[] array = getValueArray(slot);
+        int lastIndex = getValueOffset(slot) + length - 1;
+        return array[lastIndex] + array[Math.min(array.length - 1, lastIndex + APPENDED_RECORD_BYTES)];
     }
 
     /** Adds an absent key with an empty value and returns its slot. */
