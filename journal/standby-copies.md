@@ -41,7 +41,8 @@ The totals are now compared with a floor of 0. With the source's floor, one expi
 
 ## Restart
 
-The first run of the first two rows had a log with pages of 4 MiB in no order, as did the second parallel one; the benchmark now writes them as a checkpoint does. The log is that of `CapacityBenchmark DIRECTORY 40000000 58000 5`: 40 million locks in pages, 17 million spends and their settlements.
+The log is that of `CapacityBenchmark DIRECTORY 40000000 58000 5`: 40 million locks in pages, 17 million spends and their settlements.
+In the runs of 66, 50 and 44 s its pages had 4 MiB and no order. The benchmark now writes them as a checkpoint does.
 
 | | Cores | Time | CPU |
 |---|---|---|---|
