@@ -69,10 +69,7 @@ class FlowControlTest {
         fleet.runLoad(0, 1);
 
         assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
-        expectFailure(
-                "an overload costs over a tenth of the goodput",
-                () -> assertThat(overload.getGoodputPerSecond())
-                        .isGreaterThan(0.9 * Bottleneck.GATEWAYS.capacityPerSecond));
+        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.9 * Bottleneck.GATEWAYS.capacityPerSecond);
     }
 
     /** The control, which shows that the simulation can find a collapse. */

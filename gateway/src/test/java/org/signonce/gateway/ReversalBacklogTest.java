@@ -126,6 +126,24 @@ class ReversalBacklogTest {
     }
 
     @Test
+    void ledgerThatHasBecomeSlowDoesNotThrottleReturns() {
+        List<Payment> payments = signCoins(4_000);
+        reverseUntilAnswered(payments.subList(0, 1), false);
+        fixture.runBatches(2);
+        fixture.simulation
+                .getNetwork()
+                .delayMessages(
+                        message -> message.isRequest()
+                                && message.destination().organization().equals("ledger"),
+                        Duration.ofMillis(400));
+
+        payments.stream().skip(1).gather(Gatherers.windowFixed(4)).forEach(batch -> reverseUntilAnswered(batch, false));
+        fixture.runBatches(10);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(payments.size());
+    }
+
+    @Test
     void fullQueueRefusesItsMerchantAtOnceAndEmptiesWhileTheLedgerIsSilent() {
         fixture.ledgerMachines.forEach(SimulatedMachine::pause);
         Payment payment = payer.signPayment();

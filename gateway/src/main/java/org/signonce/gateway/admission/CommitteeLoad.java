@@ -30,6 +30,8 @@ public final class CommitteeLoad {
     /** The running payments form at least this many batches. A single one would leave each stage idle most of the time. */
     private static final int MIN_BATCHES = 3;
 
+    private static final double LATE_BATCH_FACTOR = 1.5;
+
     /** For this long after a payment with a tap's timeout, longer timeouts must not build a queue that would fail taps. */
     private static final long TAP_MEMORY_MILLIS = 10_000;
 
@@ -65,12 +67,16 @@ public final class CommitteeLoad {
     private final ClientLimiter runningPayments = new ClientLimiter();
     private final ArrayDeque<Batch> runningBatches = new ArrayDeque<>();
     private double meanTimeoutMillis;
+    private long lastBatchMillis;
+    private long lastSampleMillis;
     private long modelExpiryMillis = Long.MIN_VALUE;
     private long limitingUntilMillis = Long.MIN_VALUE;
     private long tapsUntilMillis = Long.MIN_VALUE;
 
     CommitteeLoad(GatewayConfig config, DoubleSupplier arrivalWaitMillis, long nowMillis) {
         this.config = config;
+        this.lastBatchMillis = nowMillis;
+        this.lastSampleMillis = nowMillis - config.deadlineMillis();
         this.meanTimeoutMillis = config.deadlineMillis();
         this.arrivalWaitMillis = arrivalWaitMillis;
         this.advisor = new LoadAdvisor(nowMillis);
@@ -83,12 +89,17 @@ public final class CommitteeLoad {
     public <T> Selection<T> selectPayments(List<T> waiting, Function<T, Permit> getPermit, long nowMillis) {
         // Without a queue, the throughput is the demand and not the capacity, so the prediction would be too high.
         double loopWaitMillis = EVENT_LOOP_STEPS * arrivalWaitMillis.getAsDouble();
+        long oldestAgeMillis = computeOldestAgeMillis(nowMillis);
         double excessAgeMillis =
-                computeOldestAgeMillis(nowMillis) - Math.min(model.getMinLatencyMillis(), config.deadlineMillis() / 3);
+                (double) oldestAgeMillis - (double) Math.min(model.getMinLatencyMillis(), config.deadlineMillis() / 3);
         boolean hasQueue = isLimiting(nowMillis)
                 || Math.max(loopWaitMillis, excessAgeMillis) > MAX_QUEUEING_SHARE * config.deadlineMillis();
+        if (nowMillis - lastSampleMillis < config.deadlineMillis() / 3) {
+            // A process that its host stops at intervals makes requests wait, but not at every step.
+            loopWaitMillis = Math.min(loopWaitMillis, model.getMeanLatencyMillis());
+        }
         double minLatencyMillis = nowMillis < modelExpiryMillis
-                ? Math.min(model.getMinLatencyMillis(), USABLE_TIME_SHARE * config.deadlineMillis())
+                ? Math.min((double) model.getMinLatencyMillis(), USABLE_TIME_SHARE * config.deadlineMillis())
                 : 0;
         double minWaitingMillis = Math.max(model.getMeanLatencyMillis(), 2 * MAX_INTERVAL_SHARE * meanTimeoutMillis);
         var selection = new Selection<T>(new ArrayList<>(waiting.size()), new ArrayList<>(), new ArrayList<>());
@@ -124,6 +135,7 @@ public final class CommitteeLoad {
         batch.unfinishedCount = batch.permits.size();
         batch.runningCountAtStart = runningPayments.getTotalCount();
         runningBatches.addLast(batch);
+        lastBatchMillis = nowMillis;
         return selection;
     }
 
@@ -171,6 +183,7 @@ public final class CommitteeLoad {
                     Math.min(nowMillis - batch.startMillis, maxLatencyMillis),
                     batch.runningCountAtStart,
                     LATE_SHARE * meanTimeoutMillis);
+            lastSampleMillis = nowMillis;
             modelExpiryMillis = nowMillis + maxLatencyMillis;
         }
         if (!permit.isRetry(config.deadlineMillis())) {
@@ -189,8 +202,13 @@ public final class CommitteeLoad {
         long usableMillis =
                 nowMillis < tapsUntilMillis ? Math.min(remainingMillis, config.deadlineMillis()) : remainingMillis;
         int limit = model.predictRunningCount(USABLE_TIME_SHARE * usableMillis);
+        // A batch that starts late holds the payments of a longer time.
+        int maxBatchSize = Math.max(
+                Math.ceilDiv(limit, MIN_BATCHES),
+                model.predictRunningCount(
+                        LATE_BATCH_FACTOR * (double) Math.min(nowMillis - lastBatchMillis, usableMillis)));
         int minLimit = (int) Math.ceilDiv(config.minPaymentsInFlight() * usableMillis, config.deadlineMillis());
-        return Math.max(minLimit, Math.min(limit, earlierCount + Math.ceilDiv(limit, MIN_BATCHES)));
+        return Math.max(minLimit, Math.min(limit, earlierCount + maxBatchSize));
     }
 
     /** Also removes the finished and the abandoned batches that precede the oldest running one. */

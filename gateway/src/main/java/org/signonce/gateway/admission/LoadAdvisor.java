@@ -35,10 +35,10 @@ final class LoadAdvisor {
     private static final double SURGE_FACTOR = 3;
 
     /** From this queueing delay the throughput is the capacity. The advice steers towards it, and so fails no payment. */
-    private static final double TARGET_DELAY_MILLIS = 70;
+    private static final double TARGET_DELAY_MILLIS = 50;
 
     /** The target rises with each period without failures, so that a delay which no load causes ends the advice too. */
-    private static final double TARGET_DELAY_STEP_MILLIS = 0.5;
+    private static final double TARGET_DELAY_STEP_MILLIS = 0.4;
 
     /** An excess over the target delay drains in this time, which exceeds the time in which terminals hear the advice. */
     private static final double DRAIN_MILLIS = 800;
@@ -159,7 +159,11 @@ final class LoadAdvisor {
         boolean isFailing = failedCount > 1 + NEGLIGIBLE_FAILURE_RATIO * acceptedCount;
         // An overload has single periods without failures.
         failingPeriodCount = Math.clamp(failingPeriodCount + (isFailing ? 1 : -1), 0, STALL_ONSET_PERIODS);
-        cleanPeriodCount = isFailing ? 0 : cleanPeriodCount + 1;
+        // While the load is high, timeouts show that the target delay has risen too far for the variance of the
+        // latency.
+        boolean hasTimeouts =
+                failedTerminals.size() > 1 + NEGLIGIBLE_FAILURE_RATIO * acceptedCount && throughput > usualDemand / 2;
+        cleanPeriodCount = isFailing || hasTimeouts || share == 1 ? 0 : cleanPeriodCount + 1;
         boolean followsStall = nowMillis - lastStallMillis < 2 * STALL_ONSET_PERIODS * PERIOD_MILLIS;
         boolean lacksCapacity = demand > SURGE_FACTOR * usualDemand
                 || failingPeriodCount >= (followsStall ? STALL_ONSET_PERIODS : ONSET_PERIODS);

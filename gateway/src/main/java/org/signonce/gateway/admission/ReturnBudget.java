@@ -26,6 +26,9 @@ public final class ReturnBudget {
 
     private static final double GROWTH_END_SHARE = 0.65;
 
+    /** The rounds of returns that have missed their deadline may build this many times the usual queue. */
+    private static final int LATE_TARGET_FACTOR = 5;
+
     private static final double INITIAL_SPARE_RATE = 400;
     private static final double MIN_SPARE_RATE = 20;
     private static final double MAX_SPARE_RATE = 20_000;
@@ -40,6 +43,7 @@ public final class ReturnBudget {
     private final Map<Integer, LatencyFloor> floorsByCommittee = new HashMap<>();
     private double spareRate = INITIAL_SPARE_RATE;
     private boolean isAcquirerCongested;
+    private boolean isLate;
 
     /** From 0 to 1. */
     private double urgency;
@@ -59,6 +63,7 @@ public final class ReturnBudget {
      */
     public void updateBacklog(long backlogMillis, boolean isAnyGatewayCongested) {
         double elapsedShare = (double) backlogMillis / deadlineMillis;
+        isLate = elapsedShare >= 1;
         urgency = Math.clamp((elapsedShare - GROWTH_START_SHARE) / (GROWTH_END_SHARE - GROWTH_START_SHARE), 0, 1);
         isAcquirerCongested = isAnyGatewayCongested;
     }
@@ -80,17 +85,20 @@ public final class ReturnBudget {
         if (isAcquirerCongested || isCongested()) {
             spareRate = Math.max(MIN_SPARE_RATE, rate);
         } else {
+            // No queue of their own holds late returns back further than this while no payment suffers.
+            spareRate = Math.max(spareRate, isLate ? INITIAL_SPARE_RATE : 0);
             rate = Math.max(rate, spareRate);
         }
         return (int) (rate * interval.toNanos() / 1e9 + environment.getRandom().nextDouble());
     }
 
-    /** Adapts the spare rate to the time in which the ledger and then a quorum answered a round of {@code spendCount} returns. */
+    /** Adapts the spare rate to the time in which a quorum answered a round of {@code spendCount} returns. */
     public void recordRound(int committeeId, int spendCount, long latencyMillis) {
         LatencyFloor floor = floorsByCommittee.computeIfAbsent(committeeId, _ -> new LatencyFloor());
         floor.recordLatency(environment.getMonotonicMillis(), latencyMillis);
         long delayMillis = latencyMillis - floor.getMillis();
-        double headroom = Math.max(-3, 1 - delayMillis / getTargetDelayMillis());
+        double headroom = Math.max(
+                -3, 1 - delayMillis / (isLate ? LATE_TARGET_FACTOR * maxQueueingMillis : getTargetDelayMillis()));
         spareRate = Math.clamp(spareRate + GROWTH_PER_SECOND * headroom * spendCount, MIN_SPARE_RATE, MAX_SPARE_RATE);
     }
 

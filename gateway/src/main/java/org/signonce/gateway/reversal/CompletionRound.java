@@ -81,7 +81,6 @@ final class CompletionRound {
     }
 
     void start(List<Item> items) {
-        startMillis = context.environment.getMonotonicMillis();
         List<Spend> spends = items.stream().map(Item::getSpend).toList();
         context.ledger.proveReversals(spends, result -> {
             if (result instanceof CallResult.Success<List<ReversalStatus>>(List<ReversalStatus> statuses)) {
@@ -138,6 +137,8 @@ final class CompletionRound {
         if (requests.isEmpty()) {
             return;
         }
+        // A slow ledger is no reason for fewer returns: only they empty its list.
+        startMillis = context.environment.getMonotonicMillis();
         undecidedCount = requests.size();
         List<ReversalProof> proofs =
                 requests.stream().map(request -> request.proof).distinct().toList();

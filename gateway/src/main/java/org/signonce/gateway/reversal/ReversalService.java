@@ -154,13 +154,14 @@ public final class ReversalService {
             int limit = goal == Reversal.Goal.COMPLETION
                     ? ReversalLimits.MAX_ANONYMOUS_BACKLOG
                     : ReversalLimits.MAX_OPEN_REQUESTS;
-            if (!openRequests.tryAcquire(client, limit)) {
-                setOutcome(index, SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED));
-                return;
-            }
             long nowMillis = environment.getMonotonicMillis();
             Reversal.Key key = new Reversal.Key(spend.signedSpend(), goal);
             Reversal reversal = table.findReversal(key);
+            boolean isSubmitted = reversal == null && goal != Reversal.Goal.COMPLETION;
+            if ((isSubmitted && !submitter.tryAdmit(spend, nowMillis)) || !openRequests.tryAcquire(client, limit)) {
+                setOutcome(index, SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED));
+                return;
+            }
             if (reversal == null) {
                 reversal = new Reversal(
                         key,

@@ -19,6 +19,7 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -73,6 +74,13 @@ final class ReversalSubmitter {
         this.dependencies = dependencies;
         this.table = table;
         this.completer = completer;
+    }
+
+    /** Returns false if the ledger's list has no space for the payee of {@code reversed}. */
+    boolean tryAdmit(ReversedSpend reversed, long nowMillis) {
+        return getQueue(reversed)
+                .listings
+                .tryAdmit(reversed.signedSpend().spend().payee().key(), nowMillis);
     }
 
     void queueReversal(Reversal reversal, ReversedSpend reversed) {
@@ -196,6 +204,7 @@ final class ReversalSubmitter {
     /** The reversals of one ledger partition, whose outage must not hold up the others. */
     private final class PartitionQueue {
         private final SequencedMap<Reversal, Item> itemsByReversal = new LinkedHashMap<>();
+        private final ListingLimiter listings = new ListingLimiter();
         private long nextBatchMillis = environment.getMonotonicMillis();
         private int batchCount;
         private boolean isScheduled;
@@ -205,6 +214,15 @@ final class ReversalSubmitter {
                 isScheduled = true;
                 long delayMillis = Math.max(0, nextBatchMillis - environment.getMonotonicMillis());
                 environment.schedule(Duration.ofMillis(delayMillis), this::startBatch);
+            }
+        }
+
+        private void recordListing(Item item) {
+            PublicKey merchant = item.signedSpend.spend().payee().key();
+            if (item.outcome.refusal() == RefusalCode.OVERLOADED) {
+                listings.recordRefusal(merchant);
+            } else if (!item.isCompletion() && item.outcome.isReversed()) {
+                listings.recordListing(merchant);
             }
         }
 
@@ -226,6 +244,7 @@ final class ReversalSubmitter {
             batchCount++;
             Runnable onAnswered = () -> {
                 batchCount--;
+                items.forEach(this::recordListing);
                 finishBatch(items);
                 scheduleBatch();
             };

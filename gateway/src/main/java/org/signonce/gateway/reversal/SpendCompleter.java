@@ -97,14 +97,13 @@ final class SpendCompleter implements CompletionRound.Listener {
         }
     }
 
-    /** Returns the next query of a poller. The partitions that have a backlog share the budget. */
-    VoidedSpendQuery createQuery(boolean hasBacklog, List<VoidedSpendQuery.Failure> failures) {
+    /** Returns a poller's query for the next {@code interval}. The partitions that have a backlog share the budget. */
+    VoidedSpendQuery createQuery(boolean hasBacklog, Duration interval, List<VoidedSpendQuery.Failure> failures) {
         double weight = pollers.stream()
                 .filter(poller -> !hasBacklog || poller.getLastPage().hasBacklog())
                 .mapToDouble(VoidedSpendPoller::getWeight)
                 .sum();
-        int count = budget.computeCount(
-                Duration.ofNanos((long) (VoidedSpendPoller.POLL_INTERVAL.toNanos() / Math.max(1, weight))));
+        int count = budget.computeCount(Duration.ofNanos((long) (interval.toNanos() / Math.max(1, weight))));
         return new VoidedSpendQuery(
                 dependencies.reversalKey().get().getPublicKey(),
                 Math.min(count, VoidedSpendPage.MAX_SPENDS),

@@ -15,12 +15,17 @@ import org.signonce.runtime.rpc.CallResult;
 final class VoidedSpendPoller {
     static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
+    private static final long MAX_BUDGETED_MILLIS = 1_000;
+
     private final Environment environment;
     private final LedgerClient ledger;
     private final int partition;
     private final Duration interval;
     private final SpendCompleter completer;
     private final List<VoidedSpendQuery.Failure> failures = new ArrayList<>();
+    /** The duration of the last query in a backlog. The next one asks for the budget of that time. */
+    private long lastQueryMillis;
+
     private VoidedSpendPage lastPage = new VoidedSpendPage(List.of(), 0, 0, false);
 
     VoidedSpendPoller(
@@ -59,13 +64,20 @@ final class VoidedSpendPoller {
     }
 
     private void pollPeriodically() {
-        VoidedSpendQuery query = completer.createQuery(lastPage.hasBacklog(), failures);
+        VoidedSpendQuery query = completer.createQuery(
+                lastPage.hasBacklog(),
+                lastPage.hasBacklog()
+                        ? Duration.ofMillis(Math.clamp(lastQueryMillis, POLL_INTERVAL.toMillis(), MAX_BUDGETED_MILLIS))
+                        : POLL_INTERVAL,
+                failures);
         failures.clear();
+        boolean hadBacklog = lastPage.hasBacklog();
         long startMillis = environment.getMonotonicMillis();
         ledger.takeVoidedSpends(partition, query, result -> {
             lastPage = result instanceof CallResult.Success<VoidedSpendPage>(VoidedSpendPage page)
                     ? page
                     : new VoidedSpendPage(List.of(), lastPage.listedCount(), 0, false);
+            lastQueryMillis = lastPage.hasBacklog() && hadBacklog ? environment.getMonotonicMillis() - startMillis : 0;
             completer.handlePage(lastPage);
             // A slow ledger must not lower the rate of returns.
             Duration delay = interval.minusMillis(environment.getMonotonicMillis() - startMillis);

@@ -14,7 +14,9 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 class CommitteeLoadTest {
     private final AdmissionFixture fixture = new AdmissionFixture();
     private final GatewayCredential merchant = fixture.createMerchant();
-    private final CommitteeLoad load = new CommitteeLoad(GatewayConfig.DEFAULTS, () -> 0, fixture.getNowMillis());
+    private int arrivalWaitMillis;
+    private final CommitteeLoad load =
+            new CommitteeLoad(GatewayConfig.DEFAULTS, () -> arrivalWaitMillis, fixture.getNowMillis());
 
     @Test
     void startsAnyBurstInArrivalOrderWhileNoQueueExists() {
@@ -44,6 +46,15 @@ class CommitteeLoadTest {
         fixture.runMillis(250);
 
         assertThat(selectPayments(createPermits(130, 300)).started()).hasSize(130);
+    }
+
+    /** The host withholds CPU time, so requests wait and batches start late. */
+    @Test
+    void waitForTheProcessHoldsNothingBackWhilePaymentsAreInTime() {
+        runBatch(1_000, 110);
+        arrivalWaitMillis = 45;
+
+        assertThat(selectPayments(createPermits(800, 300)).started()).hasSize(800);
     }
 
     @Test

@@ -60,6 +60,17 @@ class ReturnBudgetTest {
         assertThat(budget.computeCount(SECOND)).isLessThan(40);
     }
 
+    @Test
+    void lateReturnsKeepARateWhileNoPaymentSuffers() {
+        ReturnBudget budget = createBudget(1_500);
+        runRounds(budget, 50);
+        runRounds(budget, 1_500);
+
+        budget.updateBacklog(15_000, /* isAnyGatewayCongested= */ false);
+
+        assertThat(budget.computeCount(SECOND)).isEqualTo(400);
+    }
+
     private ReturnBudget createBudget(int ledgerBatchMillis) {
         return new ReturnBudget(fixture.environment, GatewayConfig.DEFAULTS, admission, ledgerBatchMillis);
     }
