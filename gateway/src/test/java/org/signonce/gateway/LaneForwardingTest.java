@@ -180,18 +180,22 @@ class LaneForwardingTest {
     }
 
     @Test
-    void refusalForOverloadCausesNoFurtherAttempt() {
+    void refusalForOverloadCausesOneFurtherAttemptUntilTheWholeLaneHasRefused() {
         fixture.reconfigureGateways(Map.of("min_payments_in_flight", 4, "max_payments_in_flight", 4));
         fixture.runBatches(12);
 
         List<PaymentOutcome> outcomes = startPayments(40, 300);
-        fixture.runBatches(1);
+        for (int round = 0; round < 3; round++) {
+            fixture.simulation.runFor(Duration.ofMillis(300));
+            startPayments(40, 300);
+        }
+        fixture.simulation.runFor(Duration.ofMillis(300));
 
         assertThat(outcomes)
                 .hasSize(40)
                 .containsOnly(PaymentOutcome.ACCEPTED, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED));
-        assertThat(listForwardTargets()).containsExactly(3);
-        assertThat(listVoteSources()).containsExactly(3);
+        assertThat(listForwardTargets()).containsExactly(3, 4, 5, 3, 3);
+        assertThat(listVoteSources()).containsExactly(3, 4, 5);
     }
 
     @Test

@@ -58,7 +58,8 @@ public final class LaneMethods {
     /** From best to worst. */
     public enum GatewayState {
         READY,
-        WARMING_UP,
+        /** The gateway is warming up, or has just refused a payment for overload. */
+        DEGRADED,
         /** The gateway refuses every payment. */
         UNAVAILABLE
     }

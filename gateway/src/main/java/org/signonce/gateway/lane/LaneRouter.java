@@ -31,6 +31,8 @@ public final class LaneRouter {
     private final int ownMemberIndex;
     private final Map<Endpoint, Report> reportsByMember = new HashMap<>();
 
+    private final Map<Endpoint, Long> overloadExpiryMillisByMember = new HashMap<>();
+
     private record Report(GatewayState state, long expiryMillis) {}
 
     public LaneRouter(
@@ -58,6 +60,12 @@ public final class LaneRouter {
         return selectLaneMember(directory.getRangeIndex(partitionKey, getLaneCount()), excluded);
     }
 
+    /** Returns whether {@link #selectMember} would return a member that has shown no sign of overload. */
+    boolean hasReadyMember(long partitionKey, List<Endpoint> excluded) {
+        Endpoint member = selectMember(partitionKey, excluded);
+        return member != null && getState(member) == GatewayState.READY;
+    }
+
     /** Returns the best member of a random lane other than this gateway's, or null. Requires at least two lanes. */
     @Nullable
     Endpoint selectOtherLaneMember() {
@@ -71,6 +79,11 @@ public final class LaneRouter {
 
     void recordState(Endpoint member, GatewayState state) {
         reportsByMember.put(member, new Report(state, environment.getMonotonicMillis() + STATE_VALIDITY_MILLIS));
+    }
+
+    /** Unlike a state, this outlasts later replies, because an overloaded member still accepts some payments. */
+    void recordOverload(Endpoint member) {
+        overloadExpiryMillisByMember.put(member, environment.getMonotonicMillis() + STATE_VALIDITY_MILLIS);
     }
 
     /** Of equally near members it prefers the one with this gateway's index, so that different peers select different ones. */
@@ -96,8 +109,10 @@ public final class LaneRouter {
             return GatewayState.UNAVAILABLE;
         }
         Report report = reportsByMember.get(member);
-        return report != null && environment.getMonotonicMillis() < report.expiryMillis
-                ? report.state
-                : GatewayState.READY;
+        long nowMillis = environment.getMonotonicMillis();
+        if (report != null && nowMillis < report.expiryMillis && report.state != GatewayState.READY) {
+            return report.state;
+        }
+        return nowMillis < overloadExpiryMillisByMember.getOrDefault(member, Long.MIN_VALUE) ? GatewayState.DEGRADED : GatewayState.READY;
     }
 }

@@ -32,8 +32,9 @@ import org.signonce.runtime.rpc.Endpoint;
 /**
  * Passes each client's payment to the {@link PaymentService} of its lane: this gateway's, or that of the lane's nearest member.
  *
- * <p>A payment goes to the lane's next member only if one is unavailable or answers no call at all, and is served here after the last.
- * A refusal for overload and a slow answer never cause another attempt, because that would multiply an overload.
+ * <p>A payment goes to the lane's next member if one is unavailable or answers no call at all, and is served here after the last. So that
+ * forwarding does not multiply an overload, a slow answer causes no other attempt, and a refusal for overload causes one only at a member
+ * that has not refused recently.
  */
 public final class PaymentForwarder {
     /** The least time between two calls to one member. */
@@ -161,6 +162,8 @@ public final class PaymentForwarder {
             RefusalCode refusal = outcome.refusal();
             if (refusal != null && GATEWAY_FAULTS.contains(refusal)) {
                 continueAfterFailure(outcome);
+            } else if (refusal == RefusalCode.OVERLOADED && canAvoidOverload()) {
+                startNextAttempt();
             } else if (openAttemptCount == 0 || !outcome.indicatesOverload()) {
                 finish(outcome);
             }
@@ -171,6 +174,14 @@ public final class PaymentForwarder {
             openAttemptCount--;
             mayBeSettled = true;
             continueAfterFailure(PaymentOutcome.PENDING);
+        }
+
+        private boolean canAvoidOverload() {
+            return !isFinished
+                    && !isServedLocally
+                    && askedMembers.size() == 1
+                    && 2 * getRemainingMillis() >= request.timeoutMillis()
+                    && router.hasReadyMember(request.payment().spend().partitionKey(), askedMembers);
         }
 
         private void continueAfterFailure(PaymentOutcome outcome) {
@@ -318,6 +329,7 @@ public final class PaymentForwarder {
                 handleReply(forwards, reply);
             } else if (result instanceof CallResult.Failure<?> failure && failure.code() == ErrorCode.OVERLOADED) {
                 recordReply();
+                router.recordOverload(member);
                 forwards.forEach(forward -> forward.handleOutcome(OVERLOADED));
             } else {
                 probeDeadlineMillis = NO_PROBE;
@@ -334,6 +346,9 @@ public final class PaymentForwarder {
         private void handleReply(List<Forward> forwards, ForwardReply reply) {
             recordReply();
             router.recordState(member, reply.state());
+            if (reply.outcomes().contains(OVERLOADED)) {
+                router.recordOverload(member);
+            }
             advice.recordAdvice(reply.admitPercent());
             for (int index = 0; index < forwards.size(); index++) {
                 Forward forward = forwards.get(index);

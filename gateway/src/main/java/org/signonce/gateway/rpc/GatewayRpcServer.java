@@ -192,7 +192,7 @@ public final class GatewayRpcServer {
     private void handleProbe(Responder<?> responder, Consumer<List<PaymentOutcome>> onReply) {
         switch (getState()) {
             case READY -> onReply.accept(List.of());
-            case WARMING_UP -> responder.fail(ErrorCode.OVERLOADED, "the gateway is warming up");
+            case DEGRADED -> responder.fail(ErrorCode.OVERLOADED, "the gateway is warming up");
             case UNAVAILABLE -> responder.fail(ErrorCode.UNAVAILABLE, "the gateway takes no payments; see its status");
         }
     }
@@ -201,6 +201,6 @@ public final class GatewayRpcServer {
         if (!payments.isAdmitting() || timeBound.getBoundMillis().isEmpty()) {
             return GatewayState.UNAVAILABLE;
         }
-        return environment.isWarm() ? GatewayState.READY : GatewayState.WARMING_UP;
+        return environment.isWarm() ? GatewayState.READY : GatewayState.DEGRADED;
     }
 }
