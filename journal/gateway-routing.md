@@ -66,7 +66,7 @@ The guess that A and C would cost the guarantors the same was wrong. The likely 
 make every gateway address every shard.
 
 A was removed all the same. It saved the guarantors nothing over B, its success fell below 0.1 in an overload, and it would need its own failover
-and advice. It deserves another trial where a site needs many more than three gateways, because C divides the key space only in thirds.
+and advice. It deserves another trial where a site needs many more than three gateways, because C divides the key space only in thirds. [Lanes](lanes.md) are that trial, and replace this decision.
 
 ## A collapse that needs more than three gateways
 

@@ -113,6 +113,8 @@ public final class LaneRouter {
         if (report != null && nowMillis < report.expiryMillis && report.state != GatewayState.READY) {
             return report.state;
         }
-        return nowMillis < overloadExpiryMillisByMember.getOrDefault(member, Long.MIN_VALUE) ? GatewayState.DEGRADED : GatewayState.READY;
+        return nowMillis < overloadExpiryMillisByMember.getOrDefault(member, Long.MIN_VALUE)
+                ? GatewayState.DEGRADED
+                : GatewayState.READY;
     }
 }
