@@ -362,7 +362,8 @@ class RuleMutationTest {
     private static void dropWalletSpends(Testbed testbed) {
         testbed.simulation
                 .getNetwork()
-                .dropMessages(message -> message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
+                .dropMessages(message -> (message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
+                                || message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE))
                         && message.source().host().startsWith("wallet"));
     }
 
