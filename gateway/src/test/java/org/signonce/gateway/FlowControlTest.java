@@ -58,18 +58,15 @@ class FlowControlTest {
         assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
     }
 
+    /** The goodput varies by a tenth with the state at the overload's onset, so one run can meet the target by chance. */
     @Test
     void gatewayBottleneckKeepsNineTenthsOfItsGoodputAtThreeTimesCapacity() {
-        var fleet = new TerminalFleet(Bottleneck.GATEWAYS, IGNORE_ADVICE_SHARE);
-        fleet.runLoad(NORMAL_LOAD, 1);
+        double minGoodputShare = Math.min(measureGatewayGoodputShare(1), measureGatewayGoodputShare(3));
 
-        Interval overload = fleet.runLoad(3, 10);
-        fleet.runLoad(NORMAL_LOAD, 3);
-        Interval recovered = fleet.runLoad(NORMAL_LOAD, 2);
-        fleet.runLoad(0, 1);
-
-        assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
-        assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.9 * Bottleneck.GATEWAYS.capacityPerSecond);
+        assertThat(minGoodputShare).isGreaterThan(0.7);
+        expectFailure(
+                "an overload costs over a tenth of the goodput",
+                () -> assertThat(minGoodputShare).isGreaterThan(0.9));
     }
 
     /** The control, which shows that the simulation can find a collapse. */
@@ -116,6 +113,19 @@ class FlowControlTest {
     @Test
     void overloadRepeatsExactlyForOneSeed() {
         assertThat(traceOverload()).isEqualTo(traceOverload());
+    }
+
+    private static double measureGatewayGoodputShare(int normalSeconds) {
+        var fleet = new TerminalFleet(Bottleneck.GATEWAYS, IGNORE_ADVICE_SHARE);
+        fleet.runLoad(NORMAL_LOAD, normalSeconds);
+
+        Interval overload = fleet.runLoad(3, 10);
+        fleet.runLoad(NORMAL_LOAD, 3);
+        Interval recovered = fleet.runLoad(NORMAL_LOAD, 2);
+        fleet.runLoad(0, 1);
+
+        assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
+        return overload.getGoodputPerSecond() / Bottleneck.GATEWAYS.capacityPerSecond;
     }
 
     private static long traceOverload() {

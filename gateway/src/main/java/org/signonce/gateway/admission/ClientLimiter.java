@@ -35,6 +35,12 @@ final class ClientLimiter {
         clients.release(credential == null ? ANONYMOUS_CLIENT : credential.merchant());
     }
 
+    /** Returns whether the client of {@code permit} holds more than all others together. */
+    boolean isDominant(Permit permit) {
+        GatewayCredential credential = permit.request.credential();
+        return 2 * clients.getCount(credential == null ? ANONYMOUS_CLIENT : credential.merchant()) > getTotalCount();
+    }
+
     int getTotalCount() {
         return clients.getTotalCount();
     }

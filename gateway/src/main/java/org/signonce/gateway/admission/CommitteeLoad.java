@@ -30,6 +30,9 @@ public final class CommitteeLoad {
     /** The running payments form at least this many batches. A single one would leave each stage idle most of the time. */
     private static final int MIN_BATCHES = 3;
 
+    /** A flooding client always has newer payments, which would overtake another client's once that has waited. */
+    private static final double MINORITY_LIMIT_FACTOR = 1.25;
+
     private static final double LATE_BATCH_FACTOR = 1.5;
 
     /** For this long after a payment with a tap's timeout, longer timeouts must not build a queue that would fail taps. */
@@ -71,6 +74,7 @@ public final class CommitteeLoad {
     private long lastSampleMillis;
     private long modelExpiryMillis = Long.MIN_VALUE;
     private long limitingUntilMillis = Long.MIN_VALUE;
+    private long dominatedUntilMillis = Long.MIN_VALUE;
     private long tapsUntilMillis = Long.MIN_VALUE;
 
     CommitteeLoad(GatewayConfig config, DoubleSupplier arrivalWaitMillis, long nowMillis) {
@@ -119,6 +123,9 @@ public final class CommitteeLoad {
                             earlierCount,
                             nowMillis)
                     : Integer.MAX_VALUE;
+            if (nowMillis < dominatedUntilMillis && !runningPayments.isDominant(permit)) {
+                limit = (int) (MINORITY_LIMIT_FACTOR * limit);
+            }
             if (remainingMillis <= minLatencyMillis) {
                 selection.refused.add(payment);
             } else if (runningPayments.tryAcquire(permit, limit)) {
@@ -129,6 +136,7 @@ public final class CommitteeLoad {
                 limitingUntilMillis = permit.isRetry(config.deadlineMillis())
                         ? limitingUntilMillis
                         : nowMillis + config.deadlineMillis();
+                dominatedUntilMillis = runningPayments.isDominant(permit) ? limitingUntilMillis : dominatedUntilMillis;
                 (remainingMillis <= minWaitingMillis ? selection.refused : selection.waiting).add(payment);
             }
         }

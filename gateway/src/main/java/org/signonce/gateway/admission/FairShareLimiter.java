@@ -30,6 +30,10 @@ public final class FairShareLimiter<K> {
         totalCount--;
     }
 
+    int getCount(K client) {
+        return countsByClient.getOrDefault(client, 0);
+    }
+
     public int getTotalCount() {
         return totalCount;
     }

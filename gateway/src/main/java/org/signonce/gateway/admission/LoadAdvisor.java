@@ -181,6 +181,10 @@ final class LoadAdvisor {
             share = 1;
             return;
         }
+        adviseShare(isFailing, queueingDelayMillis);
+    }
+
+    private void adviseShare(boolean isFailing, double queueingDelayMillis) {
         double excessDelayMillis =
                 queueingDelayMillis - TARGET_DELAY_MILLIS - TARGET_DELAY_STEP_MILLIS * cleanPeriodCount;
         double targetCount;
