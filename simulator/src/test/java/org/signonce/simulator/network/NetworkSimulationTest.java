@@ -73,7 +73,7 @@ class NetworkSimulationTest {
                         testbed -> testbed.simulation
                                 .getNetwork()
                                 .dropMessages(message -> message.hasMethod(GatewayMethods.REVERSE_PAYMENTS)
-                                        || (message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
+                                        || (message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE)
                                                 && message.source().host().startsWith("wallet")))))
                 .hasMessageContaining("P4: the money of the failed spend");
     }

@@ -16,6 +16,7 @@ import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -79,12 +80,14 @@ class WalletDishonestGatewayTest {
                 .addMachine(gateway)
                 .boot()
                 .getNetwork()
-                .register(GatewayMethods.SUBMIT_PAYMENTS, (_, requests, responder) -> {
-                    receivedRequests.addAll(requests);
-                    responder.respond(requests.stream()
-                            .map(PaymentRequest::payment)
-                            .map(createOutcome)
-                            .toList());
+                .register(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE, (_, payments, responder) -> {
+                    receivedRequests.addAll(payments.requests());
+                    responder.respond(new AdvisedOutcomes(
+                            payments.requests().stream()
+                                    .map(PaymentRequest::payment)
+                                    .map(createOutcome)
+                                    .toList(),
+                            AdvisedOutcomes.ADMIT_ALL));
                 });
         var directory = new NetworkDirectory(
                 original.parameters(),

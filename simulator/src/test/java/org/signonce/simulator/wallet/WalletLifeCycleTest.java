@@ -228,7 +228,7 @@ class WalletLifeCycleTest {
         shop.simulation
                 .getNetwork()
                 .dropMessages(message -> !message.isRequest()
-                        && message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
+                        && message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE)
                         && shop.simulation.getWallMillis() < expiryMillis);
 
         assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 400, "gift"))

@@ -22,6 +22,7 @@ import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -138,16 +139,19 @@ final class TerminalFixture implements TerminalListener, AutoCloseable {
     }
 
     private void registerMethods() {
-        gateway.getNetwork().register(GatewayMethods.SUBMIT_PAYMENTS, (caller, requests, responder) -> {
-            if (requests.isEmpty()) {
-                responder.respond(List.of());
-                return;
+        // A terminal probes a gateway with an empty list.
+        gateway.getNetwork()
+                .register(GatewayMethods.SUBMIT_PAYMENTS, (_, _, responder) -> responder.respond(List.of()));
+        gateway.getNetwork().register(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE, (caller, payments, responder) -> {
+            List<PaymentRequest> requests = payments.requests();
+            if (answersPayments || requests.isEmpty()) {
+                responder.respond(new AdvisedOutcomes(
+                        Collections.nCopies(requests.size(), PaymentOutcome.ACCEPTED), AdvisedOutcomes.ADMIT_ALL));
             }
-            connectionIds.add(caller.connectionId());
-            if (answersPayments) {
-                responder.respond(Collections.nCopies(requests.size(), PaymentOutcome.ACCEPTED));
+            if (!requests.isEmpty()) {
+                connectionIds.add(caller.connectionId());
+                submissions.add(requests);
             }
-            submissions.add(requests);
         });
         gateway.getNetwork()
                 .register(
