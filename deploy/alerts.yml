@@ -70,12 +70,12 @@ groups:
         expr: histogram_quantile(0.99, rate(signonce_gateway_accept_latency_seconds_bucket[5m])) > 0.2
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "1% of the payments at {{ $labels.instance }} exceed 200 ms.", runbook: "Payments are slow or refused"}
+        annotations: {summary: "1% of the payments at {{ $labels.instance }} exceed 200 ms.", runbook: "Taps are slow"}
       - alert: TerminalsThrottled
         expr: avg_over_time(signonce_gateway_admit_percent[1m]) < 95
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} advises terminals to refuse taps.", runbook: "Payments are slow or refused"}
+        annotations: {summary: "{{ $labels.instance }} advises terminals to refuse taps.", runbook: "The network is overloaded"}
       - alert: OutboxWithoutPeer
         expr: signonce_gateway_outbox_reachable_peers == 0
         for: 30s
