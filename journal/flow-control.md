@@ -1,6 +1,6 @@
 # Flow control for separate terminals
 
-This replaces the design in [gateway-overload.md](gateway-overload.md). The [collapse](separate-terminals.md) had three causes:
+[One admission rule](admission-rule.md) has replaced this design. It replaced the design in [gateway-overload.md](gateway-overload.md). The [collapse](separate-terminals.md) had three causes:
 
 1. Requests waited in sockets and in the event loop's queue, where admission control did not see them. The gateway then worked on
    payments whose terminals had already given up.

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.gateway.TerminalFleet.Bottleneck;
 import org.signonce.gateway.TerminalFleet.Interval;
+import org.signonce.runtime.simulated.CpuCosts;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** Gateways and separate terminals together, after events that make the shoppers' retries exceed the capacity. */
@@ -96,6 +97,55 @@ class FlowControlTest {
         assertThat(overload.getGoodputPerSecond()).isGreaterThan(0.9 * Bottleneck.GUARANTORS.capacityPerSecond);
     }
 
+    /** The guarantors can then vote for about 130 payments a second, and 10 ms batches alone would exceed their CPU time. */
+    @Test
+    void starvedGuarantorsKeepAcceptingAndRecover() {
+        var fleet = new TerminalFleet(Bottleneck.GUARANTORS, IGNORE_ADVICE_SHARE);
+        fleet.runLoad(NORMAL_LOAD, 2);
+
+        setGuarantorCosts(fleet, new CpuCosts(4_000_000, 9_000, 0));
+        fleet.runLoad(NORMAL_LOAD, 2);
+        Interval starved = fleet.runLoad(NORMAL_LOAD, 5);
+        setGuarantorCosts(fleet, CpuCosts.NONE);
+
+        assertRecovery(fleet, NORMAL_LOAD, 8);
+        assertThat(starved.getGoodputPerSecond()).isGreaterThan(80);
+    }
+
+    @Test
+    void coldGatewayThatRejoinsFailsNoTap() {
+        var fleet = new TerminalFleet(Bottleneck.GATEWAYS, IGNORE_ADVICE_SHARE);
+        SimulatedMachine machine = fleet.fixture.gatewayMachines.getFirst();
+        fleet.runLoad(0.5, 1);
+        machine.kill();
+        fleet.runLoad(0.5, 2);
+
+        machine.setCpuCosts(new CpuCosts(1_000_000, 4_000, 200_000));
+        fleet.fixture.startGateway(0);
+        Interval rejoining = fleet.runLoad(0.5, 6);
+        fleet.runLoad(0, 1);
+
+        assertThat(rejoining.getSuccessRatio()).isGreaterThanOrEqualTo(0.999);
+    }
+
+    @Test
+    void drainingLedgerBacklogFailsNoTap() {
+        var fleet = new TerminalFleet(Bottleneck.GATEWAYS, IGNORE_ADVICE_SHARE);
+        fleet.runLoad(NORMAL_LOAD, 1);
+        fleet.fixture.stopLedger();
+        Interval outage = fleet.runLoad(NORMAL_LOAD, 8);
+        fleet.runLoad(NORMAL_LOAD, 1);
+
+        fleet.fixture.startLedger();
+        Interval draining = fleet.runLoad(NORMAL_LOAD, 3);
+        fleet.runLoad(0, 1);
+
+        assertThat(outage.getSuccessRatio()).isGreaterThanOrEqualTo(0.999);
+        expectFailure(
+                "a busy gateway fails taps while it submits the backlog of a ledger outage",
+                () -> assertThat(draining.getSuccessRatio()).isGreaterThanOrEqualTo(0.99));
+    }
+
     /** A latency that no queue causes must not keep the terminals throttled. */
     @Test
     void recoversFromALostQuorumOverSlowLinks() {
@@ -133,6 +183,11 @@ class FlowControlTest {
         fleet.runLoad(NORMAL_LOAD, 1);
         fleet.runLoad(3, 2);
         return fleet.fixture.simulation.getTraceHash();
+    }
+
+    private static void setGuarantorCosts(TerminalFleet fleet, CpuCosts costs) {
+        fleet.fixture.guarantors.forEach(guarantor ->
+                fleet.fixture.simulation.getMachines().get(guarantor.endpoint).setCpuCosts(costs));
     }
 
     private static void pauseGateways(TerminalFleet fleet) {

@@ -33,6 +33,7 @@ public final class CommitteeLoad {
     /** A flooding client always has newer payments, which would overtake another client's once that has waited. */
     private static final double MINORITY_LIMIT_FACTOR = 1.25;
 
+    private static final int STARVED_DIVISOR = 4;
     private static final double LATE_BATCH_FACTOR = 1.5;
 
     /** For this long after a payment with a tap's timeout, longer timeouts must not build a queue that would fail taps. */
@@ -216,6 +217,11 @@ public final class CommitteeLoad {
                 model.predictRunningCount(
                         LATE_BATCH_FACTOR * (double) Math.min(nowMillis - lastBatchMillis, usableMillis)));
         int minLimit = (int) Math.ceilDiv(config.minPaymentsInFlight() * usableMillis, config.deadlineMillis());
+        if (nowMillis < Math.min(tapsUntilMillis, modelExpiryMillis)
+                && model.getMeanLatencyMillis() > USABLE_TIME_SHARE * config.deadlineMillis()) {
+            // On a starved network even the least number of payments can be too many.
+            minLimit = Math.ceilDiv(minLimit, STARVED_DIVISOR);
+        }
         return Math.max(minLimit, Math.min(limit, earlierCount + maxBatchSize));
     }
 

@@ -17,7 +17,7 @@ import org.signonce.protocol.Committee;
  *     and the latency tail matters most. See journal/ask-all-or-hedge.md.
  * @param minHedgeDelayMillis the least wait for the first operators before the others are asked
  * @param maxHedgeDelayMillis the longest such wait, which doubles while the usual latency is near it
- * @param minPaymentsInFlight how many payments with a whole deadline left a committee may work on at once, however slow it is
+ * @param minPaymentsInFlight how many payments with a whole deadline left a committee may work on at once, or a quarter of that while they are late
  * @param maxPaymentsInFlight the limit on undecided payments of all committees
  * @param deadlineMillis the latency at which a payment is too late; in an overload, accepted payments stay below it
  * @param extraVoteAmount the amount from which {@code extraVotes} applies
