@@ -1,4 +1,6 @@
-# No single stall fails a tap
+# Why single stalls failed taps
+
+**The target of 0.999 overall and 0.99 in every 10 s is not met.** Pauses, partitions and slow disks are hidden, but restarts on a shared machine still fail taps.
 
 ## Problem
 
@@ -26,6 +28,29 @@ Two tools gave the figures below.
 
 `stalls` with all but the last change, at 2,000 taps a second with 4,000 terminals and 28 faults in 130 s, had a success of 0.9990, and 0.987 in its worst 10 s. The median was 74 ms.
 
+## Whole workloads afterwards
+
+On 32 cores, `chaos` ran with its own topology, rate and 14,000 terminals, but with 20 s of warm-up, 25 measured seconds, 2 s batches, 100,000 wallets, and one added pause and kill of a gateway.
+The two commits alternated. 0828aa04 also has new batching, admission, warm-up and compiler options, so the difference is not that of the changes above.
+
+| Seed | 32a2fc8b: success, worst 10 s | 0828aa04 | CPU time that the host withheld, in seconds |
+|---|---|---|---|
+| 701 | 0.913, 0.788 | **0.743, 0.533, with 5 violations** | 12 and 78 |
+| 702 | 0.942, 0.857 | **0.864, 0.812** | 53 and 53 |
+| 703 | 0.935, 0.840 | 0.993, 0.982 | 3 and 3 |
+
+- The old commit lost nearly all its taps at the gateway's kill and restart, with a p99 of `intent_log` of 300 to 530 ms. That confirms the handshakes as the main cause of the 5%. The new one had 31 to 62 ms.
+- The new commit's two bad runs were slow in every stage of the gateways: from their first second, and again while nodes restarted. Gateways refused 45,000 and 83,000 requests as `overloaded`. The machine was
+  probably short of CPU. The suspects are shorter batches with four shards, the warm-up, deoptimization and the 15 load threads. **The cause was not isolated.**
+- **The kind of the 5 violations is unknown**, because the run printed only their number and its history was not kept. Nothing was unsettled. Late returns in the overload are a guess.
+
+Single runs of 0828aa04 on 12 cores, without a violation:
+
+| Workload | Success, worst 10 s | Where the taps failed |
+|---|---|---|
+| `fallback`, one node for each operator, 2,000/s | 0.9985, 0.982 | All 361 when a gateway resumed after 15 s. The generator lagged by up to 246 ms, probably from reconnecting |
+| `chaos`, 3-of-4, 1,000/s | 0.985, 0.856 | 1,345 of 1,484 in the 3 s in which a gateway and a guarantor started. Both healthy gateways logged payments with 200 to 300 ms in the outbox, so the shared disk or the CPU stalled. Two earlier commits had 0.996 |
+
 ## What failed
 
 - **Learning a peer's latency from every answer that was in time.** A peer that slowed down by 15 ms in each step was never late. The estimate now rises only when a late peer wins a race
@@ -52,4 +77,5 @@ and two copies from 1.15 to 0.78 µs, in a microbenchmark with up to 18 million 
 - **The first kill of a gateway** failed 255 of the 260 late taps of the `stalls` run, and 36 of 38 in another. The generator's threads then lagged by 90 ms, probably from closing a thousand sockets each
   and from deoptimization. Later kills and restarts failed at most 2.
 - **A restart needs cores.** Its warm-up runs at normal priority. On 6 cores, two concurrent restarts took the success of `stalls` to nearly 0 for 45 s, and to 0.38 for the run. That run preceded all changes above.
+- **Reconnecting terminals still share threads.** The next steps would be handshakes off the load threads, and a longer spread of the probes after a refused connection.
 - At half the gateways' capacity, the burst of hedges can still make a standby refuse a few of them.

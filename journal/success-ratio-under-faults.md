@@ -26,4 +26,4 @@ Terminals also [stopped hedging](hedging-stayed-off.md) after such a pause.
 The load generator's HTTP terminals are one likely cause, inferred from the code. They repeat a payment only after half the tap timeout, which is 1 s in these workloads, and stay with a gateway that answers with errors.
 They are a tenth of the terminals, and a third of them prefer each gateway, so one gateway's faults cannot explain `chaos`.
 
-[No single stall fails a tap](single-stalls.md) has the causes that were measured later.
+[Why single stalls failed taps](single-stalls.md) has the causes that were measured later.
