@@ -39,9 +39,10 @@ class ClusterLifeCycleTest {
     }
 
     @Test
-    void nodesEndWithAKilledLauncherAndTheClusterResumesFromItsData() throws Exception {
-        // The alert rules also use a metric that only a ledger mirror exports.
-        String topology = TOPOLOGY.replace("\"ledger_mirrors\": false", "\"ledger_mirrors\": true");
+    void nodesEndWithAKilledLauncherAndTheClusterResumesFromItsData(@TempDir Path workDirectory) throws Exception {
+        // The alert rules also use a metric that only a ledger mirror exports. Funding a wallet waits for a batch.
+        String topology = TOPOLOGY.replace(
+                "\"ledger_mirrors\": false", "\"ledger_mirrors\": true, \"batch_interval_millis\": 1000");
         Path topologyFile = Files.writeString(directory.resolve("topology.json"), topology);
         Process launcher = startCommand("cluster", "up", "--foreground", "--topology", topologyFile.toString());
         try {
@@ -73,6 +74,9 @@ class ClusterLifeCycleTest {
         Processes.runProcess(directory, "sh", "-c", "kill -INT $(cat nodes/watchtower-0/node.pid) && sleep 1");
         assertThat(listStates()).containsOnly("ready");
         assertAlertRulesUseExportedMetrics(deployment);
+        // The series of payment outcomes and of operators exist only after a payment.
+        makePayment(workDirectory.resolve("wallet"));
+        GrafanaDashboard.assertEveryQueryReturnsSeries(deployment, workDirectory);
         assertThat(runCommand("start", "--config", deployment.getConfigFile(deployment.getNode("operator-0-0")))
                         .stderr())
                 .containsIgnoringCase("lock");
@@ -88,6 +92,13 @@ class ClusterLifeCycleTest {
 
         runCommand("cluster", "down", "--delete", "--cluster", directory).requireSuccess();
         assertThat(directory.toFile().list()).containsExactlyInAnyOrder("topology.json", "launcher.log");
+    }
+
+    private void makePayment(Path wallet) {
+        runCommand("wallet", "create", "-w", wallet, "--cluster", directory).requireSuccess();
+        runCommand("wallet", "fund", "-w", wallet, "--issue", "--amount", 1_000).requireSuccess();
+        runCommand("wallet", "pay", "-w", wallet, "--amount", 280, "--timeout-ms", 20_000)
+                .requireSuccess();
     }
 
     private static void assertAlertRulesUseExportedMetrics(Deployment deployment) throws Exception {
