@@ -100,3 +100,7 @@ The obstacle is now the set of operators that gave statements. With 20 such spen
 
 **Returns stalled after the overload.** The ledger's list of voided spends was full. Terminals repeated 6,600 reversals a second, which kept the ledger slow, and a slow ledger kept the
 gateways' rate of returns at its minimum. Six minutes after the load had ended, 49 taps a second returned, and 160,000 had not.
+
+## After the speed work
+
+The question: does the whole fleet now carry six times one lane, and does it recover from the peak and from machine faults? How long do the drain and the check take?
