@@ -21,7 +21,7 @@ import org.signonce.runtime.production.ProductionEnvironment;
  */
 public final class FailoverBenchmark {
     private static final int SHARD_COUNT = 6;
-    private static final int NODE_COUNT = 4;
+    private static final int MACHINE_COUNT = 4;
     private static final int SETTLED_SPEND_COUNT = 9;
     private static final List<String> SURVIVORS = List.of("n1", "n2", "n3");
 
@@ -80,7 +80,7 @@ public final class FailoverBenchmark {
         return new ReconfigurationPlan.Child(
                 new KeyRange(index * width, index == SHARD_COUNT - 1 ? PartitionKey.LIMIT : (index + 1) * width),
                 IntStream.range(index, index + 3)
-                        .mapToObj(node -> "n" + node % NODE_COUNT)
+                        .mapToObj(node -> "n" + node % MACHINE_COUNT)
                         .toList());
     }
 

@@ -119,6 +119,8 @@ final class ReturnSchedule {
     /** In the order of their turns. */
     private final SequencedMap<LaneKey, Lane> lanesByKey = new LinkedHashMap<>();
 
+    private final RetryBudget retries = new RetryBudget();
+
     private int heldCount;
     private long overduePickCount;
     private long backlogMillis;
@@ -156,6 +158,9 @@ final class ReturnSchedule {
     void removeSpend(Hash spendId) {
         Item item = Objects.requireNonNull(itemsBySpendId.remove(spendId));
         heldCount -= isHeld(item) ? 1 : 0;
+        if (item.lane != null && item.lane.key.obstacle.isRefusal()) {
+            retries.recordReturn();
+        }
         // Each held spend waits for an event of its own.
         detachItem(item, !isHeld(item));
     }
@@ -215,7 +220,7 @@ final class ReturnSchedule {
                 openLanes.add(lane);
             } else if (lane.queue.getSize() == 0 || !lane.isProbeDue(connectionId, nowMillis)) {
                 lanesByKey.putLast(lane.key, lane);
-            } else if (2 * spendIds.size() < maxCount) {
+            } else if (2 * spendIds.size() < maxCount && mayRetry(lane, nowMillis)) {
                 lane.attemptMillisByGateway.putLast(connectionId, nowMillis);
                 spendIds.add(rotateQueue(lane.queue));
                 lanesByKey.putLast(lane.key, lane);
@@ -230,6 +235,9 @@ final class ReturnSchedule {
             }
             if (spendIds.size() < maxCount && !openLanes.isEmpty()) {
                 Lane lane = openLanes.removeFirst();
+                if (!mayRetry(lane, nowMillis)) {
+                    continue;
+                }
                 lane.openCount--;
                 spendIds.add(leaseSpend(lane.queue.removeNext(), nowMillis));
                 lanesByKey.putLast(lane.key, lane);
@@ -249,6 +257,10 @@ final class ReturnSchedule {
                         .orElse(0)
                 : 0;
         return List.copyOf(spendIds);
+    }
+
+    private boolean mayRetry(Lane lane, long nowMillis) {
+        return !lane.key.obstacle.isRefusal() || retries.tryAcquire(nowMillis);
     }
 
     private static boolean isHeld(Item item) {

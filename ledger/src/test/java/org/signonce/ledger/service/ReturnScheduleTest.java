@@ -130,6 +130,32 @@ class ReturnScheduleTest {
                 .hasSize(6);
     }
 
+    @Test
+    void refusedSpendsAreRetriedAtABoundedRateUntilTheyBeginToReturn() {
+        addSpends(merchant, 1, 5_000)
+                .forEach(spendId -> schedule.recordFailure(spendId, drawContestedObstacle(), 1, 0));
+        int attemptCount = 0;
+        long nowMillis = 0;
+        for (; nowMillis < 20_000; nowMillis += 100) {
+            for (Hash spendId : takeSpends(1, nowMillis)) {
+                attemptCount++;
+                schedule.recordFailure(spendId, drawContestedObstacle(), 1, nowMillis);
+            }
+        }
+        assertThat(attemptCount).isBetween(200, 21 * RetryBudget.ATTEMPTS_PER_SECOND);
+
+        for (; nowMillis < 22_000; nowMillis += 100) {
+            schedule.takeSpends(1, 512, true, nowMillis).forEach(schedule::removeSpend);
+        }
+
+        assertThat(schedule.getSize()).isZero();
+    }
+
+    /** In an overload, different operators answer each attempt. */
+    private ReturnObstacle drawContestedObstacle() {
+        return new ReturnObstacle(ReturnObstacle.Kind.CONTESTED, new MemberSet(keys.random.nextLong(64)));
+    }
+
     private List<Hash> takeSpends(long connectionId, long nowMillis) {
         return schedule.takeSpends(connectionId, 100, true, nowMillis);
     }
