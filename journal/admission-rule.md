@@ -25,13 +25,13 @@ Unless a section says otherwise, figures are from `TerminalFleet` in virtual tim
 - **Batches** start every 10 ms, and every 20, 40 or 80 ms as queues grow.
 
 A refused tap needs a vote round for its return, as an accepted one does, and ledger work besides. So giving returns priority over *arriving* payments never
-shortens the backlog. Only the advice does. That is why the reserved ratio ends at one half.
+shortens the backlog. Only the advice does. That is why the reserved ratio exceeds one half only while the advice can still fall.
 
 ## Results in the simulation
 
 | Case | Before | After |
 |---|---|---|
-| Three times the capacity for 10 s, gateway-bound: goodput / capacity | 0.63 | 0.79, 0.87, 0.88 and 0.90 for four lengths of the normal load before it |
+| Three times the capacity for 10 s, gateway-bound: goodput / capacity | 0.63 | 0.79, 0.87, 0.88 and 0.90 for four lengths of the normal load before it; [finally](#six-starved-cores) 0.77 to 0.79 |
 | The same: success in the third second after it ends | 0.84 | 0.984 to 0.998, and 1.0 from the fourth |
 | The same overload, guarantor-bound: goodput; unreturned taps at its end | 1.00; 2,700 | 1.05; 200. The guarantors' simulated cost was calibrated again in between |
 | The same if every terminal ignores the advice: goodput | 0.94 | 0.93, and about 50,000 returns are late in both |
@@ -75,6 +75,21 @@ Two faults appeared only on separate machines, with a 36-of-60 committee:
 |---|---|---|
 | Six minutes after an overload, 160,000 taps were not returned, and gateways returned 49 a second | The ledger's list was full. Terminals repeated 6,600 refused reversals a second, which saturated the ledger, and its latency held the returns at their least rate | Only the guarantors' latency lowers the rate, and `ListingLimiter` refuses the repetitions at the gateway. Tested with a slow ledger, but not with a full list |
 | A gateway whose host withheld half of its CPU time accepted 428 of 6,500 taps a second | The rule assumed that a request's wait repeats at six later steps, as it does in the simulator's single queue. A late batch was also limited to a third of the window | The measured latency overrides that assumption, and a late batch may be larger |
+
+### Six starved cores
+
+A 3-of-4 committee with 18 nodes, and the generator with 3,000 terminals, shared six cores from a cold start. The load was 21,000/s for 30 s, and then 4,000/s. **One run each.** The second run also
+has the smaller least limit, and its cores were evidently faster, so the rows do not isolate the ratio.
+
+| Largest reserved ratio | Success at 7,000/s before | Goodput in the overload | Failed taps | Late returns | Longest return, batches | Success 4 to 12 s after |
+|---|---|---|---|---|---|---|
+| 1/2 | 0.18 | 400 to 3,700/s | 229,000 | **15,812** | 17 | 0.36 |
+| 5/2 while the advice can fall | 0.998 | 1,100 to 1,800/s | 450,000 | 0 | 9 | 0.96 |
+
+The deadline of returns is a promise, so the higher ratio stays. It lowered the gateway-bound goodput in the simulation from 0.90 and 0.79 to 0.79 and 0.77. It also kept success at 0.62 after an overload
+by terminals that ignore the advice, so it now pauses once the advice has been at its minimum for 2 s. That pause was tested only in the simulation.
+
+Both runs are far from the target. Most failed taps timed out at the terminal, whose generator shared the cores. A gateway does not see such a timeout, so its advice stays too high.
 
 ## Wrong guesses
 

@@ -124,6 +124,12 @@ public final class AdmissionControl {
         return admitPercent == 0 ? AdvisedOutcomes.ADMIT_ALL : admitPercent;
     }
 
+    /** Returns whether terminals are being advised, and would absorb a further loss of capacity. */
+    boolean canLowerAdvice() {
+        return getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL
+                && loadsByCommittee.values().stream().anyMatch(load -> load.advisor.canLowerShare());
+    }
+
     double getAcceptedPerSecond() {
         long nowMillis = environment.getMonotonicMillis();
         return loadsByCommittee.values().stream()

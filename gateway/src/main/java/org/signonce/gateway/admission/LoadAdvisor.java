@@ -55,6 +55,9 @@ final class LoadAdvisor {
     private static final double NEGLIGIBLE_FAILURE_RATIO = 0.02;
     private static final double MIN_SHARE = 0.05;
 
+    /** This many periods at the least share show that terminals ignore the advice. */
+    private static final int IGNORED_PERIODS = 20;
+
     /** A terminal counts once per period in each set, so that one which floods or lies cannot throttle the others. */
     private final LongSet countedTerminals = new LongOpenHashSet();
 
@@ -78,6 +81,7 @@ final class LoadAdvisor {
     private long lastStallMillis;
     private int failingPeriodCount;
     private int outagePeriodCount;
+    private int minSharePeriodCount;
     private int cleanPeriodCount;
     private int unsaturatedPeriodCount;
     private double share = 1;
@@ -120,6 +124,11 @@ final class LoadAdvisor {
         return (int) Math.round(share * AdvisedOutcomes.ADMIT_ALL);
     }
 
+    /** Returns whether a lower share would lower the load. */
+    boolean canLowerShare() {
+        return share > MIN_SHARE && share < 1 && minSharePeriodCount < IGNORED_PERIODS;
+    }
+
     double getAcceptedPerSecond() {
         return throughput * 1_000 / PERIOD_MILLIS;
     }
@@ -144,6 +153,7 @@ final class LoadAdvisor {
             failingPeriodCount = 0;
         }
         periodStartMillis = nowMillis;
+        minSharePeriodCount = Math.clamp(minSharePeriodCount + (share > MIN_SHARE ? -1 : 1), 0, 5 * IGNORED_PERIODS);
         countedTerminals.clear();
         refusedTerminals.clear();
         failedTerminals.clear();

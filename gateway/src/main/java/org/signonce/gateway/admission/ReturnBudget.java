@@ -10,7 +10,7 @@ import org.signonce.runtime.Environment;
  * The rate at which a gateway works on failed taps. Their deadline is seconds away, so they use the capacity that payments leave. While
  * payments leave none, they get a reserved share of it, which grows as the oldest of them nears that deadline.
  *
- * <p>Refusing a payment only adds a return, so returns never take more than {@link #MAX_RESERVED_RATIO}. See journal/admission-rule.md.
+ * <p>Refusing a payment only adds a return, so returns take more than {@link #MAX_RESERVED_RATIO} only through the advice. See journal/admission-rule.md.
  */
 public final class ReturnBudget {
     /** A failed tap's money is back within two batches, or within this time if they are shorter. */
@@ -20,6 +20,9 @@ public final class ReturnBudget {
     private static final double MIN_RESERVED_RATIO = 1.0 / 32;
 
     private static final double MAX_RESERVED_RATIO = 0.5;
+
+    /** Added near the deadline while the advice can still fall, because a tap that its terminal refuses needs no return. */
+    private static final double MAX_ADVISED_RATIO = 2;
 
     /** The reserved ratio grows linearly while the oldest due return is between these shares of its deadline. */
     private static final double GROWTH_START_SHARE = 0.15;
@@ -80,8 +83,11 @@ public final class ReturnBudget {
 
     /** Returns how many spends may start in {@code interval}. A fraction is rounded at random. */
     public int computeCount(Duration interval) {
-        double rate = (MIN_RESERVED_RATIO + urgency * (MAX_RESERVED_RATIO - MIN_RESERVED_RATIO))
-                * admission.getAcceptedPerSecond();
+        double ratio = MIN_RESERVED_RATIO + urgency * (MAX_RESERVED_RATIO - MIN_RESERVED_RATIO);
+        if (admission.canLowerAdvice()) {
+            ratio += urgency * urgency * urgency * MAX_ADVISED_RATIO;
+        }
+        double rate = ratio * admission.getAcceptedPerSecond();
         if (isAcquirerCongested || isCongested()) {
             spareRate = Math.max(MIN_SPARE_RATE, rate);
         } else {

@@ -36,5 +36,11 @@ class AdmissionControlTest {
         }
 
         assertThat(admission.isCongested()).isFalse();
+        for (int count = 0; count < 50; count++) {
+            Permit arrival = fixture.createPermit(merchant, 0, 300);
+            fixture.runMillis(90);
+            admission.tryAdmit(arrival, fixture.getNowMillis());
+        }
+        assertThat(admission.isCongested()).isTrue();
     }
 }

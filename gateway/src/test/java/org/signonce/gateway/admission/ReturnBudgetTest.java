@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 
@@ -33,6 +34,25 @@ class ReturnBudgetTest {
         budget.updateBacklog(backlogMillis, /* isAnyGatewayCongested= */ true);
 
         assertThat(budget.computeCount(SECOND)).isBetween(expectedCount - 1, expectedCount + 1);
+    }
+
+    @Test
+    void urgentReturnsOutnumberPaymentsWhileTheAdviceCanFall() {
+        ReturnBudget budget = createBudget(1_500);
+        for (int count = 0; count < 400; count++) {
+            Permit permit = fixture.createPermit(fixture.createMerchant(), 0, 300);
+            admission.tryAdmit(permit, fixture.getNowMillis());
+            PaymentOutcome outcome =
+                    count % 4 == 0 ? PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED) : PaymentOutcome.ACCEPTED;
+            admission.recordOutcome(permit, outcome);
+            admission.release(permit, outcome, fixture.getNowMillis());
+            fixture.runMillis(1);
+        }
+        assertThat(admission.getAdmitPercent()).isBetween(6, 99);
+
+        budget.updateBacklog(10_000, /* isAnyGatewayCongested= */ true);
+
+        assertThat(budget.computeCount(SECOND)).isGreaterThan((int) (2 * admission.getAcceptedPerSecond()));
     }
 
     @Test
