@@ -104,3 +104,58 @@ gateways' rate of returns at its minimum. Six minutes after the load had ended, 
 ## After the speed work
 
 The question: does the whole fleet now carry six times one lane, and does it recover from the peak and from machine faults? How long do the drain and the check take?
+
+### Run 3 (00434d11)
+
+It had all of `carvel.json`'s attacks, dishonest operators and 40 million wallets. The ledger's machines had 6 cores and the watchtowers' 4, so the fleet had 996. Guarantors and gateways
+started with 3 GiB of heap and the ledger with 4, as the operator guide advises for a large table. The last phase had three power losses, a paused gateway, a split and a move.
+
+| Offered/s | Seconds | Accepted in time, per second | Success | Best and worst 10 s | p50 / p99, ms |
+|---|---|---|---|---|---|
+| 60,000 | 40 | 58,700 | 0.949 | 0.997, 0.84 | 89 / 274 |
+| 90,000 | 40 | 86,500 | 0.922 | 0.995, 0.74 | 94 / 264 |
+| 120,300 | 80 | **110,600** | **0.814** | 0.985, 0.51 | 120 / 303 |
+| 60,000, with machine faults | 120 | 56,600 | 0.864 | 0.999, 0.57 | 112 / 279 |
+
+Retries count as attempts, so the success is lower than the share of the offered rate that was accepted. The checker read 27.7 million taps, 28,487 races and 787,000 conflict probes. It found nothing unsettled and one
+kind of violation: **35,422 of 3.56 million failed taps returned one batch late.** The run reached 44% of the gateways' limit, with a median tap at twice its limit.
+
+| Phase | Half of the generators | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| Funding | 119 s | 122 s | 132 s | The partitions had all locks within 10 s of each other; the last generator's host withheld 40% of it soon afterwards |
+| Drain | 224 s | 224 s | 224 s | All wait for the first generator. It waited for the returns, and then for two 30 s batches |
+| Export and check | 30 s | 31 s | 31 s | |
+
+At 120,300/s. Each cell gives the median, the 90th percentile and the highest machine, in percent:
+
+| | Gateways | Ledger | Guarantors | Watchtowers | Generators |
+|---|---|---|---|---|---|
+| Computing in Java, of all cores | 25 / 27 / 28 | 10 / 21 / 26 | 26 / 34 / 40 | 15 / 19 / 19 | 27 / 31 / 36 |
+| Sending: tunnels, interrupts and the sampler | 23 / 26 / 26 | 6 / 7 / 7 | 9 / 11 / 13 | 7 / 9 / 9 | 15 / 16 / 17 |
+| Withheld by the host | 5 / 12 / 19 | 3 / 14 / 19 | 4 / 17 / 53 | 9 / 20 / 20 | 13 / 21 / 22 |
+| Idle with a disk request pending | 1 / 1 / 1 | 0 / 1 / 1 | 2 / 2 / 3 | 0 / 0 / 0 | 2 / 2 / 3 |
+| Idle | 44 / 50 / 55 | 75 / 91 / 92 | 57 / 73 / 89 | 68 / 80 / 80 | 42 / 48 / 63 |
+| The busiest thread, of one core | 47 / 49 / 50 | 21 / 55 / 72 | 42 / 53 / 67 | 37 / 47 / 47 | 28 / 31 / 37 |
+| Sent, MB/s | 125 / 143 / 170 | 5 / 9 / 11 | 7 / 11 / 13 | 4 / 5 / 5 | 10 / 15 / 15 |
+| CPU of all machines for a transfer, µs, in the calmest 30 s | 211 | 73 | 1,532 | 27 | 148 |
+
+| Stage of an accepted tap in the whole run, ms | p50 | p99 | It waits for |
+|---|---|---|---|
+| The generator's lag | 1 | 90 | A starved generator |
+| The terminal's intent | 5 | 38 | The log that a generator's terminals share |
+| Arrival | 0 | 11 | |
+| Batch | 11 | 40 | The next batch, 20 or 40 ms after the last |
+| Validation | 2 | 13 | |
+| Quorum | 49 | 97 | The 36th of 39 operators: up to 30 ms of round trip, and a commit on three nodes |
+| Payment ID | 0 | 32 | |
+| Outbox | 18 | 68 | The round trip to the nearest site, and its fsync |
+| The terminal's acceptance | 4 | 41 | The shared log |
+
+**Why the slowest taps were slow.**
+
+1. **Starved generators.** Hosts withheld 35 to 57% of four generators for 20 to 60 s at a time, and their threads then lagged by up to 640 ms. Those four had 88% of the timeouts. The other five never lagged by more than 74 ms, and timed out on 2 to 4% of their taps.
+   A generator that falls behind also has more to do, in reversals and retries. Real terminals share no machine, so this is the harness's fault, but the taps count as failed.
+2. **Refusals in calm intervals.** The best 10 s at the peak still lost 1.5%. Gateways refused 20 to 200 payments a second each as `overloaded`, while half idle.
+3. **A lane with one dead and one starved gateway.** When a gateway lost power, a peer's host was withholding 55%. The third gateway accepted 2,200/s and refused up to 17,000/s, repeats included, and the network's success fell to 0.57 to 0.81 for 20 s.
+4. **Stuck races again.** About 20,000 spends waited for the dead operator. Once an overload had made the operators' answers vary, failed attempts reopened each other's groups, and all gateways together started 2,900 releases a second,
+   also two minutes after the load had ended. A partition now allows 24 further attempts a second for refused spends, and eight more for each that returns.
