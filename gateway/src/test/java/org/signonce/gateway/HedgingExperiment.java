@@ -19,7 +19,7 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.runtime.Environment;
 
 /**
- * Compares ways to ask and to hedge, in virtual time, for journal/ask-all-or-hedge.md and journal/hedge-after-the-others.md. Each
+ * Compares ways to ask and to hedge, in virtual time, for journal/decisions/ask-all-or-hedge.md and journal/decisions/hedge-after-the-others.md. Each
  * operator answers in 2 ms plus an exponential 3 ms, and stalls for 100 ms in 1% of its answers. A fault begins after the first
  * tenth of the payments. In the cases with three sites the operators are 0 to 30 ms away, and each instead pauses for 80 ms about
  * every 5 s. In the loaded ones, each answer takes an exponential 8 ms, and all share a further delay that changes every 200 ms.

@@ -43,7 +43,7 @@ import org.signonce.runtime.rpc.OrganizationTrust;
 import org.signonce.runtime.storage.Storage;
 
 /**
- * Measures what a {@link Receiver} costs its event loop and its workers, without sockets, for journal/votes-per-batch.md. Operators
+ * Measures what a {@link Receiver} costs its event loop and its workers, without sockets, for journal/decisions/votes-per-batch.md. Operators
  * answer at once. Each pass pays from the same locks, so only the first one sends proofs.
  */
 public final class VoteRoundBenchmark implements Environment, Network {

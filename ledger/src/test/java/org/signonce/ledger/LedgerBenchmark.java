@@ -58,7 +58,7 @@ import org.signonce.runtime.tls.CertificateAuthority;
 
 /**
  * Times one mirrored partition on real disks and TLS, without guarantors or gateways: funding, settlement, restart,
- * repair and a mass expiry. It is a program, not a test; journal/ledger-storage.md has the command.
+ * repair and a mass expiry. It is a program, not a test; journal/decisions/ledger-storage.md has the command.
  *
  * <p>Arguments: a new directory, the lock count, certificates per second, seconds, and the percentage of the traffic
  * that comes from one wallet. {@code -DbundleSize=N} sets the certificates per submission, {@code -Dthreshold=K} and {@code

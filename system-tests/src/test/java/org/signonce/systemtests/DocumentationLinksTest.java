@@ -29,7 +29,7 @@ class DocumentationLinksTest {
     static List<Path> findPages(Path root) throws IOException {
         try (Stream<Path> topLevel = Files.list(root);
                 Stream<Path> docs = Files.walk(root.resolve("docs"));
-                Stream<Path> journal = Files.list(root.resolve("journal"))) {
+                Stream<Path> journal = Files.walk(root.resolve("journal"))) {
             return Stream.concat(topLevel, Stream.concat(docs, journal))
                     .filter(file -> file.toString().endsWith(".md"))
                     .sorted()
@@ -71,6 +71,19 @@ class DocumentationLinksTest {
         assertThat(findMatches(Pattern.compile("`(\\w+Test)`"), Path.of("..", "docs", "guarantees.md")))
                 .isNotEmpty()
                 .allSatisfy(name -> assertThat(fileNames).contains(name + ".java"));
+    }
+
+    @Test
+    void journalIndexLinksEveryEntry() throws IOException {
+        Path index = Path.of("..", "journal", "README.md");
+        List<Path> linkedPages = findMatches(RELATIVE_LINK, index).stream()
+                .map(index::resolveSibling)
+                .toList();
+
+        assertThat(listPages())
+                .filteredOn(page -> page.startsWith(index.getParent()) && !page.equals(index))
+                .isNotEmpty()
+                .isSubsetOf(linkedPages);
     }
 
     private static List<String> findMatches(Pattern pattern, Path page) throws IOException {

@@ -51,7 +51,7 @@ import org.signonce.runtime.rpc.CallResult;
 
 /**
  * Compares the gateways' CPU time per accepted payment over HTTP and over the binary protocol, with equal connections,
- * request sizes and pacing. It runs only when named; journal/http-api.md has the command.
+ * request sizes and pacing. It runs only when named; journal/decisions/http-api.md has the command.
  */
 class HttpApiBenchmark {
     @RegisterExtension

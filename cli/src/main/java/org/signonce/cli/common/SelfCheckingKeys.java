@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 
-/** Keys whose digits have a weighted sum of zero, so that a typing error is detected in lower case too. See journal/key-checksums.md. */
+/** Keys whose digits have a weighted sum of zero, so that a typing error is detected in lower case too. See journal/decisions/key-checksums.md. */
 public final class SelfCheckingKeys {
     /** A prime above 64 detects every wrong digit and every transposition. It is also the mean number of generated keys. */
     private static final int MODULUS = 1021;

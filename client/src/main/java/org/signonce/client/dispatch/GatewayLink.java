@@ -28,7 +28,7 @@ final class GatewayLink {
 
     /**
      * An overloaded or paused gateway answers its probe within this time. If its clients connected to further gateways
-     * sooner, their handshakes would overload those too. See journal/gateway-routing.md.
+     * sooner, their handshakes would overload those too. See journal/decisions/gateway-routing.md.
      */
     private static final long MAX_SILENCE_MILLIS = 4_000;
 

@@ -4,7 +4,7 @@ import org.signonce.runtime.Environment;
 
 /**
  * Decides how long a client waits for one gateway before it sends the same payment to a second one. A hedge adds load, so it starts as late
- * as still lets it finish, and is postponed while the second gateway would be no faster. See journal/single-stalls.md.
+ * as still lets it finish, and is postponed while the second gateway would be no faster. See journal/decisions/single-stalls.md.
  */
 final class HedgePolicy {
     /** Up to this share of the default delay, a latency does not postpone the hedge. */

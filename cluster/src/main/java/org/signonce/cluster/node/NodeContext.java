@@ -49,11 +49,11 @@ import org.signonce.watchtower.WatchtowerNode;
 
 /** A node's configuration together with the files that it names. */
 public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory directory, TlsIdentity identity) {
-    /** More threads cost more wake-ups than they add capacity. See journal/io-threads.md. */
+    /** More threads cost more wake-ups than they add capacity. See journal/decisions/io-threads.md. */
     private static final int GATEWAY_IO_THREADS =
             Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3);
 
-    /** With fewer operators, the hand-offs of a batch cost more than its TLS. See journal/wake-ups.md. */
+    /** With fewer operators, the hand-offs of a batch cost more than its TLS. See journal/decisions/wake-ups.md. */
     private static final int OPERATORS_PER_PEER_THREAD = 16;
 
     public static NodeContext load(Path configFile) {

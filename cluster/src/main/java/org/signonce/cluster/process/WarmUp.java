@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the JVM compile a node's payment path before the node reports ready. Interpreted, that code carries a few percent of
  * its usual load. A guarantor or gateway therefore runs payments through a {@link WarmUpNetwork} first. The node itself
- * serves meanwhile, so a warm-up never prolongs an outage. See journal/warm-up.md.
+ * serves meanwhile, so a warm-up never prolongs an outage. See journal/decisions/warm-up.md.
  */
 public final class WarmUp {
     /** The system property that limits the warm-up, in seconds; 0 skips it. */

@@ -9,7 +9,7 @@ import org.signonce.gateway.config.GatewayConfig;
 
 /**
  * The admission rule for one committee: <em>a payment starts if its predicted latency fits into the time that it has left.</em> The
- * {@link LatencyModel} predicts it wherever the bottleneck is. See journal/admission-rule.md.
+ * {@link LatencyModel} predicts it wherever the bottleneck is. See journal/decisions/admission-rule.md.
  */
 public final class CommitteeLoad {
     /** A delay of this share of the deadline shows a queue. */

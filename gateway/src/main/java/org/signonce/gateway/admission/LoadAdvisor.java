@@ -11,7 +11,7 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
  * <em>capacity / demand</em>, once the refusals cannot be those of a stall, which end sooner without advice.
  *
  * <p>A terminal hears new advice only with its next reply. The demand is therefore derived from the share that the arriving terminals were
- * following, and not from the latest advice, which would overshoot. See journal/admission-rule.md.
+ * following, and not from the latest advice, which would overshoot. See journal/decisions/admission-rule.md.
  */
 final class LoadAdvisor {
     private static final long PERIOD_MILLIS = 100;

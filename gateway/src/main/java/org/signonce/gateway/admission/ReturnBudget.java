@@ -10,7 +10,7 @@ import org.signonce.runtime.Environment;
  * The rate at which a gateway works on failed taps. Their deadline is seconds away, so they use the capacity that payments leave. While
  * payments leave none, they get a reserved share of it, which grows as the oldest of them nears that deadline.
  *
- * <p>Refusing a payment only adds a return, so returns take more than {@link #MAX_RESERVED_RATIO} only through the advice. See journal/admission-rule.md.
+ * <p>Refusing a payment only adds a return, so returns take more than {@link #MAX_RESERVED_RATIO} only through the advice. See journal/decisions/admission-rule.md.
  */
 public final class ReturnBudget {
     /** A failed tap's money is back within two batches, or within this time if they are shorter. */

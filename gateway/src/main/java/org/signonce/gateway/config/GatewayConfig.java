@@ -14,7 +14,7 @@ import org.signonce.protocol.Committee;
  * @param replyLingerMillis how long a decided payment waits for the others of its request
  * @param askAllGuarantors whether every operator is asked at once, not a quorum first. It removes the hedge delay when an
  *     operator stalls, and is off because it costs n / k times the guarantors' work. Turn it on where capacity is ample
- *     and the latency tail matters most. See journal/ask-all-or-hedge.md.
+ *     and the latency tail matters most. See journal/decisions/ask-all-or-hedge.md.
  * @param minHedgeDelayMillis the least wait for the first operators before the others are asked
  * @param maxHedgeDelayMillis the longest such wait, which doubles while the usual latency is near it
  * @param minPaymentsInFlight how many payments with a whole deadline left a committee may work on at once, or a quarter of that while they are late

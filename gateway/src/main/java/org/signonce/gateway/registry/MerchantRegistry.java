@@ -22,7 +22,7 @@ import org.signonce.runtime.rpc.CallResult;
 /**
  * The merchants that are known to have registered this acquirer's reversal key. A gateway takes payments only for them,
  * because it could not reverse a failed tap of any other. It learns them from the ledger's list and from its peers, so the
- * ledger is on the payment path only for a merchant that is not known to be registered. See journal/group-state.md.
+ * ledger is on the payment path only for a merchant that is not known to be registered. See journal/decisions/group-state.md.
  *
  * <p>Outdated knowledge is safe: an account never changes its acquirer, and a revocation only delays reversals.
  */

@@ -20,7 +20,7 @@ import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Stores the convictions, committees and merchants that this gateway knows, and exchanges them with its peers at
- * its start and after every change. See journal/group-state.md.
+ * its start and after every change. See journal/decisions/group-state.md.
  *
  * <p>A gateway is <em>synchronized</em> once every peer has answered or failed to, at least one has answered, and
  *

@@ -17,7 +17,7 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /**
- * Keeps a member's table in step with those of its peers, and says with which of them it may decide. See journal/payment-id-homes.md.
+ * Keeps a member's table in step with those of its peers, and says with which of them it may decide. See journal/decisions/payment-id-homes.md.
  *
  * <p><b>Recovery.</b> An old disk looks like a good one, so every start passes through these states:
  *

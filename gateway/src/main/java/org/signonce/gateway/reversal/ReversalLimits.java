@@ -3,7 +3,7 @@ package org.signonce.gateway.reversal;
 import java.time.Duration;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 
-/** The limits of the path that {@link Reversal} describes. See journal/returns-through-any-gateway.md. */
+/** The limits of the path that {@link Reversal} describes. See journal/decisions/returns-through-any-gateway.md. */
 final class ReversalLimits {
     /** Requests without an answer. Each holds a decoded payment of about 3 KB. */
     static final int MAX_OPEN_REQUESTS = 1 << 14;

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Sends certificate bundles to one ledger partition: directly, or through relays while this gateway is cut off from it.
  *
  * <p>The gateway is cut off if a direct probe fails that began after a relay's probe had succeeded. So the end of a ledger
- * outage sends no bundle through a relay. See journal/certificates-of-cut-off-gateways.md.
+ * outage sends no bundle through a relay. See journal/bugs/certificates-of-cut-off-gateways.md.
  */
 final class BundleRouter {
     private static final Logger LOGGER = LoggerFactory.getLogger(BundleRouter.class);

@@ -18,7 +18,7 @@ import org.signonce.runtime.storage.Storage;
 /**
  * Copies the peers' unfinished records when a gateway starts. That restores the second copy of every record that a lost
  * disk held. It runs at every start, because a disk that was rolled back looks like a current one. A copy keeps its ID,
- * so a group holds at most one per member however often they restart. See journal/outbox-rebuild.md.
+ * so a group holds at most one per member however often they restart. See journal/decisions/outbox-rebuild.md.
  */
 final class OutboxRebuilder {
 

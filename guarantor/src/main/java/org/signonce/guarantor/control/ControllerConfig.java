@@ -18,7 +18,7 @@ import org.signonce.protocol.Arguments;
  * @param failOverToSurvivors resumes a failed shard on its two surviving members and adds the third afterwards, which
  *     takes the copy (1 to 2 s for a million locks) out of the failover. Off, because until then a lost disk and a
  *     restart close the shard for good, and the other operators already hide a failover. Turn it on where they cannot,
- *     as in an n-of-n committee. See journal/shard-controller.md
+ *     as in an n-of-n committee. See journal/decisions/shard-controller.md
  * @param committeeIds the operator's committees that were registered after genesis, so that splits divide their keys
  */
 public record ControllerConfig(

@@ -15,7 +15,7 @@ import org.signonce.protocol.crypto.NetworkId;
 
 /**
  * Creates the locks that a settled spend or a return balance funds, before their batch ends. The batch's credit books each of
- * them, and creates those that no advance has. See journal/instant-respending.md.
+ * them, and creates those that no advance has. See journal/decisions/instant-respending.md.
  */
 final class CertifiedLocks {
     /** Bounds the memory of a batch that cannot end. Further locks wait for their credits. */

@@ -15,7 +15,7 @@ import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.Hash;
 
-/** Returns coins to their owner once k operators have denied every unvoided spend of them. See journal/releases.md. */
+/** Returns coins to their owner once k operators have denied every unvoided spend of them. See journal/decisions/releases.md. */
 final class Releases {
     /** Bounds the work and the export entry of one release. A repetition returns the next ranges. */
     private static final int MAX_RANGES = 64;

@@ -24,7 +24,7 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /**
  * The spends that an acquirer has voided with their owners' signatures, and whose coins are not consumed yet. Memory holds an index,
- * and the history holds the signed spends. See journal/returns-through-any-gateway.md.
+ * and the history holds the signed spends. See journal/decisions/returns-through-any-gateway.md.
  */
 public final class VoidedSpends {
     /** The limit of one registered acquirer, and of all others together. An entry takes 0.7 to 2.1 kB of heap with its schedule. */

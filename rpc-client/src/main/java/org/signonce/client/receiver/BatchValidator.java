@@ -17,7 +17,7 @@ import org.signonce.runtime.Environment;
 
 /** Verifies and encodes the payments of a batch on worker threads. Several workers share a large batch, since its taps wait for it. */
 final class BatchValidator {
-    /** A smaller signature batch costs much more for each signature. See journal/gateway-validation.md. */
+    /** A smaller signature batch costs much more for each signature. See journal/decisions/gateway-validation.md. */
     private static final int MIN_PART_SIZE = 64;
 
     private static final int MAX_PART_COUNT = 4;

@@ -28,7 +28,7 @@ import org.signonce.runtime.storage.RecordLog.Entry;
  * records.
  *
  * <p>A deleted segment is kept as a spare and overwritten later, because fdatasync of an overwrite needs no file system
- * journal commit. For the same reason a new segment is filled with zeros ahead of small commits. See journal/wake-ups.md.
+ * journal commit. For the same reason a new segment is filled with zeros ahead of small commits. See journal/decisions/wake-ups.md.
  */
 final class SegmentSet {
     static final String SEGMENT_SUFFIX = ".log";

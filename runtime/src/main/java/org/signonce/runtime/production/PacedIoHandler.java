@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Batches the wake-ups of a thread that serves sockets. It polls them at most once per interval, because thousands of
  * connections would otherwise wake it for every message, and it wakes the event loop once for all the tasks of a poll. A
- * task from another thread, and input after an idle interval, are handled at once. See journal/wake-ups.md.
+ * task from another thread, and input after an idle interval, are handled at once. See journal/decisions/wake-ups.md.
  */
 final class PacedIoHandler implements IoHandler {
     private static final long CLIENT_INTERVAL_NANOS = 1_000_000;

@@ -48,7 +48,7 @@ final class WalletFunding {
 
     FundedLocks fundAllWallets() throws InterruptedException {
         // Off by default, because it needs the ledger's key and gains little below some millions of locks. With 40
-        // million, the ledger's signing takes minutes. See journal/harness-at-full-scale.md.
+        // million, the ledger's signing takes minutes. See journal/decisions/harness-at-full-scale.md.
         SigningKey ledgerKey = traffic.generatorSignsProofs()
                 ? context.getCluster()
                         .getDeployment()
