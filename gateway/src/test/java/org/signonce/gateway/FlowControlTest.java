@@ -149,7 +149,10 @@ class FlowControlTest {
     /** A latency that no queue causes must not keep the terminals throttled. */
     @Test
     void recoversFromALostQuorumOverSlowLinks() {
-        var fleet = new TerminalFleet(Bottleneck.GUARANTORS, IGNORE_ADVICE_SHARE);
+        var fleet =
+                new TerminalFleet(new GatewayFixture(1), Bottleneck.GUARANTORS.capacityPerSecond, IGNORE_ADVICE_SHARE);
+        Bottleneck.GUARANTORS.applyCosts(fleet.fixture);
+        setGuarantorCosts(fleet, new CpuCosts(100_000, 3_000, 0));
         fleet.fixture.simulation.getNetwork().delayMessages(_ -> true, Duration.ofMillis(18));
         fleet.runLoad(0.1, 3);
 

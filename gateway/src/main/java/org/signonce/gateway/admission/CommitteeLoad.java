@@ -27,6 +27,9 @@ public final class CommitteeLoad {
     /** A batch that has run for this many deadlines waits for a lost message, and no longer counts as running. */
     private static final int ABANDONED_DEADLINES = 2;
 
+    /** This share of the running payments may be overdue without a queue, for example because of a conflict. */
+    private static final double STRAGGLER_SHARE = 0.02;
+
     /** The running payments form at least this many batches. A single one would leave each stage idle most of the time. */
     private static final int MIN_BATCHES = 3;
 
@@ -94,6 +97,7 @@ public final class CommitteeLoad {
     public <T> Selection<T> selectPayments(List<T> waiting, Function<T, Permit> getPermit, long nowMillis) {
         // Without a queue, the throughput is the demand and not the capacity, so the prediction would be too high.
         double loopWaitMillis = EVENT_LOOP_STEPS * arrivalWaitMillis.getAsDouble();
+        removeEndedBatches(nowMillis);
         long oldestAgeMillis = computeOldestAgeMillis(nowMillis);
         double excessAgeMillis =
                 (double) oldestAgeMillis - (double) Math.min(model.getMinLatencyMillis(), config.deadlineMillis() / 3);
@@ -225,17 +229,28 @@ public final class CommitteeLoad {
         return Math.max(minLimit, Math.min(limit, earlierCount + maxBatchSize));
     }
 
-    /** Also removes the finished and the abandoned batches that precede the oldest running one. */
+    /** Returns the age of the oldest running payment after the {@link #STRAGGLER_SHARE}. */
     private long computeOldestAgeMillis(long nowMillis) {
+        int stragglerCount = (int) (STRAGGLER_SHARE * runningPayments.getTotalCount());
+        for (Batch batch : runningBatches) {
+            stragglerCount -= batch.unfinishedCount;
+            if (stragglerCount < 0) {
+                return nowMillis - batch.startMillis;
+            }
+        }
+        return 0;
+    }
+
+    /** Removes the finished and the abandoned batches that precede the oldest running one. */
+    private void removeEndedBatches(long nowMillis) {
         while (!runningBatches.isEmpty()) {
             Batch batch = runningBatches.getFirst();
             long ageMillis = nowMillis - batch.startMillis;
             if (batch.unfinishedCount > 0 && ageMillis < (long) ABANDONED_DEADLINES * config.deadlineMillis()) {
-                return ageMillis;
+                return;
             }
             runningBatches.removeFirst().isAbandoned = true;
             batch.permits.stream().filter(permit -> permit.batch != null).forEach(runningPayments::release);
         }
-        return 0;
     }
 }

@@ -31,6 +31,9 @@ final class LoadAdvisor {
     /** This many periods of advice without an acceptance are an outage. */
     private static final int MIN_OUTAGE_PERIODS = 10;
 
+    /** For this long after an outage, the payments that started in it still time out. */
+    private static final long OUTAGE_TIMEOUTS_MILLIS = 400;
+
     /** Retries raise the demand by less than this factor, so a larger rise needs advice at once. */
     private static final double SURGE_FACTOR = 3;
 
@@ -48,6 +51,9 @@ final class LoadAdvisor {
 
     /** The capacity grows only while the throughput has reached this share of it, so the probe waits for the terminals. */
     private static final double MIN_PROBING_SHARE = 0.8;
+
+    /** Up to this multiple of the last saturated throughput, the probe leads the throughput by only this factor. */
+    private static final double NEAR_SATURATION_FACTOR = 1.05;
 
     /** Added to the capacity and the demand of a period, so that the noise of a low rate changes little. */
     private static final int PRIOR_COUNT = 1;
@@ -77,8 +83,11 @@ final class LoadAdvisor {
     private double usualDemand;
     private double throughput;
     private double capacity;
+    private double saturatedThroughput;
 
     private long lastStallMillis;
+    private long adviceStartMillis;
+    private long outageTimeoutsUntilMillis = Long.MIN_VALUE;
     private int failingPeriodCount;
     private int outagePeriodCount;
     private int minSharePeriodCount;
@@ -97,9 +106,13 @@ final class LoadAdvisor {
         }
         arrivalCount++;
         if (countedTerminals.add(terminalFingerprint)) {
-            // A terminal that takes every tap counts as a follower, so the share falls until the others make up for it.
-            boolean isThrottled = followedPercent > 0 && followedPercent < AdvisedOutcomes.ADMIT_ALL;
-            double followedShare = isThrottled ? (double) followedPercent / AdvisedOutcomes.ADMIT_ALL : share;
+            // A terminal that takes every tap although it had time to hear the advice counts as a follower, so the
+            // share falls until the others make up for it.
+            boolean ignoresAdvice = followedPercent >= AdvisedOutcomes.ADMIT_ALL
+                    && nowMillis - adviceStartMillis >= AdvisedOutcomes.VALIDITY_MILLIS;
+            double followedShare = followedPercent <= 0 || ignoresAdvice
+                    ? share
+                    : Math.min(1, (double) followedPercent / AdvisedOutcomes.ADMIT_ALL);
             inverseShareSum += 1 / Math.max(MIN_SHARE, followedShare);
         }
     }
@@ -165,7 +178,8 @@ final class LoadAdvisor {
 
     private void updateShare(long nowMillis, double queueingDelayMillis) {
         // Fewer taps would not save the payments that a slow node times out. They only help if most payments fail.
-        int failedCount = (failedTerminals.size() > acceptedCount ? failedTerminals : refusedTerminals).size();
+        boolean countsTimeouts = failedTerminals.size() > acceptedCount && nowMillis >= outageTimeoutsUntilMillis;
+        int failedCount = (countsTimeouts ? failedTerminals : refusedTerminals).size();
         boolean isFailing = failedCount > 1 + NEGLIGIBLE_FAILURE_RATIO * acceptedCount;
         // An overload has single periods without failures.
         failingPeriodCount = Math.clamp(failingPeriodCount + (isFailing ? 1 : -1), 0, STALL_ONSET_PERIODS);
@@ -188,9 +202,11 @@ final class LoadAdvisor {
         boolean endsOutage = acceptedCount > 0 && outagePeriodCount >= MIN_OUTAGE_PERIODS;
         outagePeriodCount = acceptedCount == 0 ? outagePeriodCount + 1 : 0;
         if (endsOutage) {
+            outageTimeoutsUntilMillis = nowMillis + OUTAGE_TIMEOUTS_MILLIS;
             share = 1;
             return;
         }
+        adviceStartMillis = share == 1 ? nowMillis : adviceStartMillis;
         adviseShare(isFailing, queueingDelayMillis);
     }
 
@@ -201,11 +217,16 @@ final class LoadAdvisor {
         if (isFailing || excessDelayMillis > 0) {
             followThroughput();
             unsaturatedPeriodCount = 0;
+            saturatedThroughput = throughput;
             targetCount =
                     (isFailing ? throughput : capacity) * (1 - Math.clamp(excessDelayMillis / DRAIN_MILLIS, 0, 0.5));
         } else {
             double headroom = Math.min(1, -excessDelayMillis / TARGET_DELAY_MILLIS);
-            if (throughput + PRIOR_COUNT > MIN_PROBING_SHARE * capacity) {
+            // As in CUBIC (RFC 9438): the probe's lead becomes an overload for as long as the terminals lag.
+            double minProbingShare = throughput > NEAR_SATURATION_FACTOR * saturatedThroughput
+                    ? MIN_PROBING_SHARE
+                    : 1 / NEAR_SATURATION_FACTOR;
+            if (throughput + PRIOR_COUNT > minProbingShare * capacity) {
                 unsaturatedPeriodCount++;
                 capacity = Math.max(throughput, capacity * (1 + PROBE_STEP * unsaturatedPeriodCount * headroom));
             }

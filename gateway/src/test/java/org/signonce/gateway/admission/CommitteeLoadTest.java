@@ -48,6 +48,21 @@ class CommitteeLoadTest {
         assertThat(selectPayments(createPermits(130, 300)).started()).hasSize(130);
     }
 
+    /** Payments take 75 ms, so a hedge with 110 ms left can finish. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "100, 0"})
+    void startsAHedgeUnlessManyPaymentsAreOverdue(int overdueCount, int expectedStartedCount) {
+        runBatch(10, 35);
+        runBatch(500, 75);
+        runBatch(500, 75);
+        selectPayments(createPermits(overdueCount, 300));
+        fixture.runMillis(80);
+        selectPayments(createPermits(500, 300));
+        fixture.runMillis(70);
+
+        assertThat(selectPayments(createPermits(1, 110)).started()).hasSize(expectedStartedCount);
+    }
+
     /** The host withholds CPU time, so requests wait and batches start late. */
     @Test
     void waitForTheProcessHoldsNothingBackWhilePaymentsAreInTime() {

@@ -35,7 +35,7 @@ class LoadAdvisorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 3, 6})
+    @ValueSource(ints = {0, 3, 6, 10, 20})
     void keepsTheLoadNearTheCapacityAndReleasesHoweverLateTheTerminalsFollow(int lag) {
         lagPeriods = lag;
         runPeriods(30, 3 * CAPACITY);
@@ -103,6 +103,23 @@ class LoadAdvisorTest {
         assertThat(advisor.isActive(nowMillis)).isFalse();
         runPeriods(1, 1_000);
         assertThat(advisor.getAdmitPercent()).isEqualTo(100);
+    }
+
+    @Test
+    void lastTimeoutsOfAnOutageDoNotRestartTheAdvice() {
+        capacity = 0;
+        runPeriods(50, USUAL_RATE);
+        queuedCount = 0;
+        recordTap(-1, 5, PaymentOutcome.ACCEPTED);
+
+        for (int period = 0; period < 3; period++) {
+            nowMillis += PERIOD_MILLIS;
+            for (int terminal = 0; terminal < 10; terminal++) {
+                recordTap(terminal, 5, terminal < 3 ? PaymentOutcome.ACCEPTED : PaymentOutcome.TIMED_OUT);
+            }
+
+            assertThat(advisor.getAdmitPercent()).isEqualTo(100);
+        }
     }
 
     @Test
