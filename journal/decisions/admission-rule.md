@@ -91,6 +91,52 @@ by terminals that ignore the advice, so it now pauses once the advice has been a
 
 Both runs are far from the target. Most failed taps timed out at the terminal, whose generator shared the cores. A gateway does not see such a timeout, so its advice stays too high.
 
+## Tests that this change eased
+
+The commit that introduced the rule eased three tests without saying so. A review found them, and two had hidden faults.
+
+| Test | How it was eased | With the earlier parameters | Now |
+|---|---|---|---|
+| `LoadAdvisorTest`, late terminals | Lags of 1 and 2 s became 0.3 and 0.6 s | 10,530 refusals at 1 s (limit 3,950); a goodput of 177,360 at 2 s (limit 190,000) | It runs all five lags, and passes after the first two fixes below |
+| `FlowControlTest`, lost quorum over slow links | `ask_all_guarantors`, and a guarantor cost of 4,000 for 3,000 | Success 0.9855 (limit 0.99) | The default configuration and 3,000: success 1.0 after the third fix |
+| `AdmissionControlTest` | Its control, that `isCongested()` can be true, was deleted | | A wait of 90 ms is the control. One timeout, the earlier control, no longer means congestion |
+
+| Fault | Fix | Its own gain |
+|---|---|---|
+| A terminal that had not yet heard the advice counted as ignoring it, so the share fell to 5% where 33% was right | It counts so only after 2 s of advice | Goodput at a lag of 2 s from 177,360 to 192,750 |
+| The probe ran up to 25% ahead of the throughput, which became an overload for the length of the lag | Near the last saturated throughput it leads by 5% | Refusals at lags of 1 and 2 s from 10,860 and 12,110 to about 0 and 1,000 |
+| The last timeouts of an outage restarted the advice one period after it had ended, for 2.5 s | Timeouts do not count for 400 ms after an outage | The success above, measured together with the other two |
+
+The first two gains are from a separate model of the advisor and the test, which reproduced both failing figures exactly. The gateway-bound goodput at three times the capacity
+is now 0.85 and 0.75, against 0.79 and 0.77.
+
+Two differences from the earlier tests remain. The other guarantor-bound cases keep `ask_all_guarantors` and the cost of 4,000, because their load is stated relative to a calibrated capacity.
+And `LoadAdvisorTest` now bounds the goodput and the refusals, where it bounded the share: 33 to 37%, and never below 32%. The advisor would miss that, because it drains a queue
+with a lower share, down to 27% at a lag of 2 s in the model.
+
+## Refusals at full size
+
+**One run** of a 36-of-60 committee with 18 gateways, before the fixes above. Rates are per second, for the whole network.
+
+| Interval | Taps | Failed taps | Of those, ended by a refusal | `overloaded` answers of gateways | Accepted after 200 ms or more |
+|---|---|---|---|---|---|
+| 60,000/s, 15 s | 58,892 | 59 | 5 | 177 | 142 |
+| 120,000/s between two bursts, 5 s | 114,741 | 986 | 58 | 536 | 1,117 |
+| 120,000/s with two bursts of 1.3 times, 20 s | 121,940 | 2,049 | 79 | 1,276 | 1,937 |
+
+- **Refusals ended only 4 to 6% of the failed taps at 120,000/s.** The others timed out or were accepted late.
+- **The refused requests had little time left.** `CommitteeLoad` refused them, not the bound on memory or on the arrival wait. Of 368 logged refusals, 94% came within 40 ms and one after 80 ms.
+  A request with a full timeout waits about 170 ms before that rule refuses it. So these were hedges, or taps that were sent late. The log does not distinguish them, and it holds only one line a second.
+- **The first delay is mostly outside the gateways.** Their logs hold almost no payment that took 200 ms, although 1% of the taps did and as many failed. Lag in the generator, its terminals' logs and
+  retransmissions by TCP all fit. Which of them it is was not measured.
+- **The rule had one fault.** A single payment that ran 60 ms longer than the fastest one counted as a queue, and each gateway had about four conflicts a second that took 80 to 180 ms. The rule then took the demand for
+  the capacity, and refused hedges with 110 ms left where payments took 75 ms. It now ignores the oldest 2% of the running payments. `CommitteeLoadTest` shows the case; the gain at full size is not measured,
+  and between bursts it cannot exceed about a third of the failed taps.
+
+A healthy gateway also refused up to 22,000 requests a second while one peer was dead and the other's host withheld 51 to 67% of its CPU time. Its stage means of 130 to 225 ms cover only accepted payments.
+Every acceptance needed the slow peer, and the log shows 230 ms for the outbox or the payment ID alone. When it started only about 120 payments a second, two thirds of them still missed the deadline. So the rule was right
+that most would be late, and it is unchanged. **Nothing relieves such a peer:** the other lanes' advice keeps the terminals at 100%, and the peer itself refused 8,500 requests a second while it accepted 2.
+
 ## Wrong guesses
 
 | Guess | What happened |
