@@ -81,6 +81,8 @@ class WalletDelayedReturnTest {
                 new Operation.RegisterAcquirer(
                         SigningKey.generate(shop.testbed.random).getPublicKey(), reversalKey.getPublicKey()),
                 shop.testbed.issuerKey);
+        // The registration reaches the spend's partition with the coordinator's batch.
+        shop.runBatches(3);
         shop.ledger.submitOperation(new Operation.ReverseSigned(spend), reversalKey);
         shop.runBatches(3);
 
