@@ -34,6 +34,20 @@ instead of paying: the original would report the same, and its caller may alread
 
 For transfers that were sent without the ledger, each `send` now also asks the guarantors for its offsets. That closes the common form of the outage: one copy sends, and the other repeats the ID afterwards.
 
+## A repetition also reads the key's transfers
+
+The registration alone still paid twice, on real processes, after the first payment had settled. Copy A signed a transfer that reached no gateway. Copy B paid the ID without a registration, during an outage or with
+release 0.4.0. A's repetition was then registered and paid, because only a new transfer read the key's transfers.
+
+| Option | Result |
+|---|---|
+| The ledger refuses the registration if a transfer with that payment ID has settled | Registrations are in the account's partition, and transfers settle in those of their locks. It would need a message between partitions for each transfer |
+| The repetition tries the read for 2 s, like a new transfer | As an outage ends, the registration can succeed while the read is still in its backoff |
+| The repetition always requires the read | A wallet could not complete a transfer during an outage |
+| **The repetition requires the read whenever the ledger registers it** | Chosen: `verifyRegistration` in both SDKs |
+
+A spend whose request another one has paid is treated as one that lost its registration. The call reports the paid spend, so it never reports a failure of a spend that may still settle.
+
 ## Why the rest has no fix
 
 The wallet promises to send while the ledger is down, and while another of its committees is dead. Let it hold a lock in each of two disjoint committees, and let the ledger be down. Copy A reaches only the first committee and one gateway
@@ -50,9 +64,10 @@ These are counts. The load generator does not use the SDK's wallet, so no benchm
 
 - A transfer to another key takes one ledger operation and one more round trip. The ledger verifies two signatures, and keeps the spend and two index entries for ever. The payouts of a list share submissions.
 - Each `send` or `sendAll` makes one call to each operator of the wallet's committees. It waits for no slow operator unless one reports a higher offset, and 3 s for a dead committee.
+- A repetition reads one page from each partition that can hold the key's locks, concurrently with its registration. Concurrent repetitions share the reads.
 - During an outage a transfer takes 2 s longer.
 - A TypeScript wallet no longer pays an ID again after a day.
 
 ## Tests
 
-Seven scenarios in `sdk/wallet-scenarios.json`, of which the last is the expected failure. `WalletCopyDifferentialTest` compares three copies with a map, and its mutant drops the registrations. `RegisteredTransferTest` does so for the ledger.
+The scenarios of copies in `sdk/wallet-scenarios.json`, of which two without the ledger are expected failures. `WalletCopyDifferentialTest` compares three copies with a map, and its mutant drops the registrations. `RegisteredTransferTest` does so for the ledger.

@@ -94,7 +94,7 @@ export class EarlierTransfers {
   async findTransfer(nonce: Hex, synchronize: () => Promise<unknown>): Promise<Spend | undefined> {
     const deadline = new Deadline(SETTLEMENT_TIMEOUT_MILLIS);
     // Another store of the key may have paid unnoticed, as the original of a restored copy. A transfer does not depend on the ledger.
-    if (!this.isIncomplete) await Promise.all([this.#awaitPages(this.#shareRead(false)), this.#checkOffsets()]);
+    if (!this.isIncomplete) await Promise.all([this.awaitPages(this.#shareRead(false)), this.#checkOffsets()]);
     for (let attemptIndex = 0; ; attemptIndex++) {
       const isComplete =
         !this.isIncomplete ||
@@ -113,6 +113,15 @@ export class EarlierTransfers {
     await this.#runningRead?.catch(() => {});
     await this.#shareRead(false);
     return this.findKnownTransfer(nonce);
+  }
+
+  /** Never rejects. Resolves with `read`, or once no page has arrived for `READ_TIMEOUT_MILLIS`. */
+  async awaitPages(read: Promise<unknown>): Promise<void> {
+    const finished = read.catch(() => {}).then(() => true);
+    for (let timeout: Promise<void> | undefined; timeout !== this.#readTimeout;) {
+      timeout = this.#readTimeout;
+      if (await Promise.race([finished, timeout])) return;
+    }
   }
 
   /** Call this in the turn that selects a new transfer's coins, because a refresh may have followed `findTransfer`. */
@@ -134,15 +143,6 @@ export class EarlierTransfers {
       this.#runningCheck = undefined;
     });
     return this.#runningCheck;
-  }
-
-  /** Never rejects. Each page restarts the timeout. */
-  async #awaitPages(read: Promise<boolean>): Promise<void> {
-    const finished = read.catch(() => {}).then(() => true);
-    for (let timeout: Promise<void> | undefined; timeout !== this.#readTimeout;) {
-      timeout = this.#readTimeout;
-      if (await Promise.race([finished, timeout])) return;
-    }
   }
 
   #shareRead(followsRefresh: boolean): Promise<boolean> {

@@ -38,6 +38,11 @@ function isTransferOf(spend: Spend, recipient: Hex, amount: bigint): boolean {
   return getPayeeKey(spend) === recipient && sumAmounts(spend.inputs) === amount;
 }
 
+function ignoreCallError(error: unknown): undefined {
+  if (error instanceof CallError) return undefined;
+  throw error;
+}
+
 /** Signs spends to new locks, and submits them until the ledger has them or a gateway refuses them. */
 export class TransferSender {
   /** `submitPending` skips these transfers, whose first submission is running. */
@@ -108,7 +113,7 @@ export class TransferSender {
         ...state.trackPayment(nonce, signed, "transfer"),
         ...listOtherChanges(signed.signedSpend.spend),
       ]);
-      return payment && (await this.#submitTransfer(nonce, payment));
+      return payment && (await this.#submitTransfer(nonce, payment, false));
     } finally {
       this.#sendingRecordKeys.delete(nonce);
     }
@@ -125,7 +130,7 @@ export class TransferSender {
   async submitPending(): Promise<void> {
     const transfers = this.listPending();
     await this.context.state.awaitDurability();
-    await Promise.all(transfers.map(([key, { payment }]) => this.#submitTransfer(key, payment)));
+    await Promise.all(transfers.map(([key, { payment }]) => this.#submitTransfer(key, payment, true)));
   }
 
   async #repeatTransfer(spend: Spend): Promise<TransferOutcome> {
@@ -133,7 +138,7 @@ export class TransferSender {
     await state.awaitDurability();
     const record = state.payments.entries.get(spend.paymentId.nonce);
     if (record === undefined || isConsumed(state, spend)) return this.#readOutcome(spend, "conflict");
-    const answer = await this.#submitTransfer(spend.paymentId.nonce, record.payment);
+    const answer = await this.#submitTransfer(spend.paymentId.nonce, record.payment, true);
     return answer.kind === "refused" ? this.#readOutcome(spend, answer.code) : answer;
   }
 
@@ -147,7 +152,8 @@ export class TransferSender {
       const wasConsumed = isConsumed(state, spend);
       if (reachesPayee(await ledger.getSpendStatus(spend))) return { spendId, kind: "accepted" };
       // Another store of the key may have a spend of the same request: the registered one, or one that it sent without the ledger.
-      const registered = await this.#readRegisteredTransfer(spend);
+      paid = await this.earlier.findKnownTransfer(spend.paymentId.nonce);
+      const registered = paid === undefined ? await this.#readRegisteredTransfer(spend) : { paid, maySettle: false };
       paid = registered.paid;
       if (paid === undefined && wasConsumed && !registered.maySettle) {
         paid = await this.earlier.fetchTransfer(spend.paymentId.nonce);
@@ -186,21 +192,41 @@ export class TransferSender {
     const { context } = this;
     const provenLock = locks[0] as ProvenLock;
     const operation = await context.signOperation({ kind: "registerTransfer", spend, provenLock }, 0n);
-    try {
-      return (await context.ledger.submitOperation(operation, REGISTRATION_TIMEOUT_MILLIS)).outcome;
-    } catch (error) {
-      if (error instanceof CallError) return undefined;
-      throw error;
-    }
+    return (await context.ledger.submitOperation(operation, REGISTRATION_TIMEOUT_MILLIS).catch(ignoreCallError))
+      ?.outcome;
+  }
+
+  /**
+   * Like `#registerTransfer`, for a spend that was signed earlier. Another store may since have paid its request without a
+   * registration, during an outage of the ledger or with release 0.4.0, so this also reads the key's transfers. The result is
+   * `unverified` if the ledger registers the spend and does not answer that read.
+   */
+  async #verifyRegistration(payment: Payment) {
+    const { ledger, network } = this.context;
+    const { spend } = payment.signedSpend;
+    const isRead = this.earlier.fetchTransfer(spend.paymentId.nonce).then(() => true, ignoreCallError);
+    const [registration] = await Promise.all([this.#registerTransfer(payment), this.earlier.awaitPages(isRead)]);
+    // The submission of a paid spend only fetches its certificate.
+    const isUnverified =
+      registration === "applied" &&
+      !(await isRead) &&
+      !(await ledger.getSpendStatus(spend).then(reachesPayee, ignoreCallError));
+    const paid = (await this.earlier.findKnownTransfer(spend.paymentId.nonce)) ?? spend;
+    if (computeSpendId(network.networkId, paid) !== computeSpendId(network.networkId, spend))
+      return "already_registered";
+    return isUnverified ? "unverified" : registration;
   }
 
   /** A transfer does not depend on the ledger. One that the wallet has given up does, because it may have lost its registration. */
-  async #registerAndSubmit(recordKey: string, payment: Payment) {
+  async #registerAndSubmit(recordKey: string, payment: Payment, isRepeated: boolean) {
     const { gateways, state } = this.context;
     const { spend } = payment.signedSpend;
-    const registration = paysOwner(spend) ? "applied" : await this.#registerTransfer(payment);
+    const registration = paysOwner(spend)
+      ? "applied"
+      : await (isRepeated ? this.#verifyRegistration(payment) : this.#registerTransfer(payment));
     if (registration === "already_registered") return { kind: "refused", code: "conflict" } as const;
-    if (registration !== "applied" && state.payments.entries.get(recordKey)?.state !== "transfer") {
+    const isAbandoned = state.payments.entries.get(recordKey)?.state !== "transfer";
+    if (registration === "unverified" || (registration !== "applied" && isAbandoned)) {
       return { kind: "pending" } as const;
     }
     const expectedAmount = sumAmounts(spend.inputs);
@@ -208,10 +234,10 @@ export class TransferSender {
     return gateways.submitPayment(request, new Deadline(TRANSFER_TIMEOUT_MILLIS));
   }
 
-  async #submitTransfer(recordKey: string, payment: Payment): Promise<TransferOutcome> {
+  async #submitTransfer(recordKey: string, payment: Payment, isRepeated: boolean): Promise<TransferOutcome> {
     const { network, state } = this.context;
     const { spend } = payment.signedSpend;
-    const outcome = await this.#registerAndSubmit(recordKey, payment);
+    const outcome = await this.#registerAndSubmit(recordKey, payment, isRepeated);
     const spendId = computeSpendId(network.networkId, spend);
     if (outcome.kind === "refused" && !isRetryable(outcome.code)) {
       await state.write([

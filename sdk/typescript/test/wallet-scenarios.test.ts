@@ -116,6 +116,9 @@ class ScenarioRun {
         return transport.stoppedServices.add(step.service);
       case "resume":
         return transport.resumeServices();
+      case "await_settlement":
+        // The mock settles every certificate as it resumes.
+        return assert.equal(transport.stoppedServices.size, 0, message);
       case "expect_funds": {
         for (let batchCount = 0; batchCount < 20; batchCount++) {
           transport.sealBatches(1n);

@@ -9,6 +9,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
 
 /** One step of the care for a wallet's locks: repeats transfers, queues reclaims, renews, merges and tops up. */
 record LockMaintainer(
@@ -30,7 +31,8 @@ record LockMaintainer(
                         !state.isConsumed(open.spend) && (!open.isAccepted || timer.isOverdue(open.signingTime)))
                 .map(open -> {
                     boolean isPendingMove = open.paysOwner() && !open.isAccepted;
-                    return sendTransfer(open.spend).thenApply(isAccepted -> isAccepted && isPendingMove);
+                    return awaitAcceptance(open.spend, sender.repeatSend(open.spend))
+                            .thenApply(isAccepted -> isAccepted && isPendingMove);
                 })
                 .toList());
     }
@@ -81,8 +83,11 @@ record LockMaintainer(
 
     private CompletableFuture<Boolean> createLocks(RenewalPlanner planner, List<List<Input>> moves, LockTerms terms) {
         CompletableFuture<Boolean> hasMoved = Futures.matchAny(moves.stream()
-                .map(inputs -> sendTransfer(signer.createTransfer(
-                        inputs, new Payee.NewLock(planner.limitTerms(inputs, terms)), signer.createPaymentId())))
+                .map(inputs -> {
+                    Spend spend = signer.createTransfer(
+                            inputs, new Payee.NewLock(planner.limitTerms(inputs, terms)), signer.createPaymentId());
+                    return awaitAcceptance(spend, sender.send(spend));
+                })
                 .toList());
         CompletableFuture<?> topUp = getTopUpAmount() == 0
                 ? CompletableFuture.completedFuture(null)
@@ -96,8 +101,8 @@ record LockMaintainer(
     }
 
     /** After the acceptance of a spend to the owner, this also waits briefly until the ledger has its lock. */
-    private CompletableFuture<Boolean> sendTransfer(Spend spend) {
-        return sender.send(spend).thenCompose(outcome -> {
+    private CompletableFuture<Boolean> awaitAcceptance(Spend spend, CompletableFuture<PaymentOutcome> submission) {
+        return submission.thenCompose(outcome -> {
             Lock lock = spend.getPayeeLock();
             return outcome.isAccepted() && lock != null && lock.owner().equals(spend.owner())
                     ? awaitLock(

@@ -13,6 +13,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -24,15 +25,19 @@ final class TransferRegistry {
         THIS_SPEND,
         OTHER_SPEND,
         /** The ledger has not answered in time. */
-        UNDECIDED
+        UNDECIDED,
+        /** The ledger has registered this spend, but has not answered whether an unregistered one has paid the request. */
+        UNVERIFIED
     }
 
     private final WalletContext context;
+    private final TransferRestorer restorer;
     private final List<SignedOperation> queuedOperations = new ArrayList<>();
     private CompletableFuture<List<Registration>> nextSubmission = CompletableFuture.completedFuture(List.of());
 
-    TransferRegistry(WalletContext context) {
+    TransferRegistry(WalletContext context, TransferRestorer restorer) {
         this.context = context;
+        this.restorer = restorer;
     }
 
     /** Never fails, and does not reveal the signature of {@code payment}. The calls of one event loop turn share a submission. */
@@ -45,6 +50,39 @@ final class TransferRegistry {
                 new Operation.RegisterTransfer(payment.spend(), payment.locks().getFirst());
         queuedOperations.add(SignedOperation.sign(context.store().state.networkId, operation, 0, context.key()));
         return nextSubmission.thenApply(registrations -> registrations.get(index));
+    }
+
+    /**
+     * Like {@link #registerTransfer}, for a spend that was signed earlier. Another store may since have paid its request without a
+     * registration, during an outage of the ledger or with release 0.4.0, so this also reads the key's transfers.
+     */
+    CompletableFuture<Registration> verifyRegistration(Payment payment) {
+        Spend spend = payment.spend();
+        CompletableFuture<?> read = restorer.readCurrentTransfers();
+        return registerTransfer(payment)
+                .thenCompose(registration -> switch (registration) {
+                    case THIS_SPEND -> read.thenApply(_ -> registration).exceptionallyCompose(_ -> verifyPaid(spend));
+                    case UNDECIDED -> restorer.awaitPages(read).thenApply(_ -> registration);
+                    case OTHER_SPEND, UNVERIFIED -> CompletableFuture.completedFuture(registration);
+                })
+                .thenCompose(registration -> isPaidByOtherSpend(spend)
+                        .thenApply(isPaid -> isPaid ? Registration.OTHER_SPEND : registration));
+    }
+
+    /** The submission of a paid spend only fetches its certificate. */
+    private CompletableFuture<Registration> verifyPaid(Spend spend) {
+        return Futures.<SpendStatus>call(callback -> context.ledger().getSpendStatus(spend, callback))
+                .thenApply(status -> HistoryRecord.isPaid(status) ? Registration.THIS_SPEND : Registration.UNVERIFIED)
+                .exceptionally(_ -> Registration.UNVERIFIED);
+    }
+
+    private CompletableFuture<Boolean> isPaidByOtherSpend(Spend spend) {
+        return context.store()
+                .history
+                .findTransfer(spend.paymentId())
+                .map(read -> read.thenApply(record ->
+                        record.entry().state() == HistoryEntry.State.COMPLETED && !spend.equals(record.spend())))
+                .orElseGet(() -> CompletableFuture.completedFuture(false));
     }
 
     /** Returns the registered transfer of the request of {@code spend}, unless that is {@code spend} itself. */

@@ -45,7 +45,7 @@ final class TransferRestorer {
             return CompletableFuture.completedFuture(null);
         }
         beginRead(/* followsRefresh= */ true);
-        return awaitReadOrTimeout();
+        return awaitReadOrTimeout(lastRead);
     }
 
     /**
@@ -56,7 +56,7 @@ final class TransferRestorer {
         if (lastRead.isDone()) {
             beginRead(/* followsRefresh= */ false);
         }
-        return awaitPages();
+        return awaitPages(lastRead);
     }
 
     /** Completes once the store holds every transfer that the ledger has at this call. */
@@ -74,16 +74,16 @@ final class TransferRestorer {
         lastRead = readPartitions(followsRefresh);
     }
 
-    private CompletableFuture<Void> awaitPages() {
-        CompletableFuture<Boolean> read = lastRead;
-        return awaitReadOrTimeout()
+    /** Never fails. Completes with {@code read}, or once no page has arrived for {@link #READ_TIMEOUT}. */
+    CompletableFuture<Void> awaitPages(CompletableFuture<?> read) {
+        return awaitReadOrTimeout(read)
                 .thenCompose(_ -> read.isDone() || lastReadTimeout.isDone()
                         ? CompletableFuture.completedFuture(null)
-                        : awaitPages());
+                        : awaitPages(read));
     }
 
-    private CompletableFuture<?> awaitReadOrTimeout() {
-        return CompletableFuture.anyOf(lastRead.exceptionally(_ -> false), lastReadTimeout);
+    private CompletableFuture<?> awaitReadOrTimeout(CompletableFuture<?> read) {
+        return CompletableFuture.anyOf(read.handle((_, _) -> null), lastReadTimeout);
     }
 
     /** Completes with false if a later read may find a further transfer.  */

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.dispatch.PaymentDispatcher;
+import org.signonce.client.wallet.TransferRegistry.Registration;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -41,29 +43,42 @@ final class TransferSender {
 
     /**
      * Completes with {@code ACCEPTED} and a verified certificate, with {@code PENDING}, or with a refusal, which is
-     * {@code CONFLICT} if another spend is registered for the request. A refusal proves nothing, because a gateway may hold the signed spend.
+     * {@code CONFLICT} if another spend is registered for the request or has paid it.
+     * A refusal proves nothing, because a gateway may hold the signed spend.
      */
     CompletableFuture<PaymentOutcome> send(Spend spend) {
+        return startSend(spend, registry::registerTransfer);
+    }
+
+    /** Like {@link #send}, for a spend that an earlier call has signed. */
+    CompletableFuture<PaymentOutcome> repeatSend(Spend spend) {
+        return startSend(spend, registry::verifyRegistration);
+    }
+
+    private CompletableFuture<PaymentOutcome> startSend(
+            Spend spend, Function<Payment, CompletableFuture<Registration>> registrar) {
         CompletableFuture<PaymentOutcome> running = outcomeBySpend.get(spend);
         if (running != null) {
             return running;
         }
         CompletableFuture<PaymentOutcome> outcome = signer.signPayment(spend)
-                .thenCompose(this::registerAndSubmit)
+                .thenCompose(payment -> registerAndSubmit(payment, registrar))
                 .thenCompose(answer -> finishSend(spend, answer));
         outcomeBySpend.put(spend, outcome);
         return outcome;
     }
 
     /** A transfer does not depend on the ledger. One that the wallet has given up does, because it may have lost its registration. */
-    private CompletableFuture<PaymentOutcome> registerAndSubmit(Payment payment) {
+    private CompletableFuture<PaymentOutcome> registerAndSubmit(
+            Payment payment, Function<Payment, CompletableFuture<Registration>> registrar) {
         OpenSpend open = store.state.openSpends.get(payment.spend().paymentId());
         if (open != null && (open.paysOwner() || open.isAccepted)) {
             return submitPayment(payment);
         }
-        return registry.registerTransfer(payment).thenCompose(registration -> switch (registration) {
+        return registrar.apply(payment).thenCompose(registration -> switch (registration) {
             case THIS_SPEND -> submitPayment(payment);
             case OTHER_SPEND -> CompletableFuture.completedFuture(PaymentOutcome.ofRefusal(RefusalCode.CONFLICT));
+            case UNVERIFIED -> CompletableFuture.completedFuture(PaymentOutcome.PENDING);
             case UNDECIDED ->
                 open != null && open.isActiveTransfer()
                         ? submitPayment(payment)

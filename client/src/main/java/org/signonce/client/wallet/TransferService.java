@@ -10,6 +10,7 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -91,12 +92,13 @@ final class TransferService {
                                             if (state.mayLackTransfers()) {
                                                 throw RestoreBarrier.createFailure();
                                             }
-                                            return submitTransfer(createTransfer(
+                                            Spend spend = createTransfer(
                                                     funds.selectInputs(amount),
                                                     recipient,
                                                     paymentId,
                                                     committeeId,
-                                                    timeMillis));
+                                                    timeMillis);
+                                            return awaitTransfer(spend, sender.send(spend));
                                         })))));
     }
 
@@ -130,12 +132,11 @@ final class TransferService {
         return signer.createTransfer(inputs, payee, paymentId);
     }
 
-    private CompletableFuture<Transfer> submitTransfer(Spend spend) {
-        return sender.send(spend)
-                .thenCompose(outcome -> outcome.refusal() != null
-                        ? readOutcome(spend)
-                        : CompletableFuture.completedFuture(new Transfer(
-                                spend, outcome.isAccepted() || isCertified(spend), outcome.certificate())));
+    private CompletableFuture<Transfer> awaitTransfer(Spend spend, CompletableFuture<PaymentOutcome> submission) {
+        return submission.thenCompose(outcome -> outcome.refusal() != null
+                ? readOutcome(spend)
+                : CompletableFuture.completedFuture(
+                        new Transfer(spend, outcome.isAccepted() || isCertified(spend), outcome.certificate())));
     }
 
     /** A refresh reads the coins before the decision, so consumed coins without a decision belong to another spend. */
@@ -217,7 +218,9 @@ final class TransferService {
                         throw RequestTable.createReuseError(requestKey);
                     }
                     return findFinished(spend)
-                            .orElseGet(() -> state.isConsumed(spend) ? readOutcome(spend) : submitTransfer(spend));
+                            .orElseGet(() -> state.isConsumed(spend)
+                                    ? readOutcome(spend)
+                                    : awaitTransfer(spend, sender.repeatSend(spend)));
                 }));
     }
 

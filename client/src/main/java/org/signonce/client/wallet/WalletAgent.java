@@ -53,12 +53,12 @@ public final class WalletAgent {
         var timer = new OverdueTimer(environment, store, config.releaseDelay(), parameters.batchIntervalMillis());
         var poller = new CommitteePoller(environment, directory, key, state, committees);
         var router = new GatewayRouter(environment, directory, null);
-        var registry = new TransferRegistry(context);
-        var sender = new TransferSender(context, router, signer, registry);
         funder = new LockFunder(context);
         finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
         earlierFundings = new FundingRestorer(context);
         refresher = new WalletRefresher(context, timer, poller, funder, finder, earlierFundings);
+        var registry = new TransferRegistry(context, refresher.getRestorer());
+        var sender = new TransferSender(context, router, signer, registry);
         var recovery = new RangeRecovery(context, timer, router);
         restoreBarrier = new RestoreBarrier(context, refresher, recovery);
         maintenance = new Maintenance(

@@ -89,6 +89,7 @@ class WalletScenarioTest {
                 network.heal();
                 shop.runBatches(3);
             }
+            case "await_settlement" -> awaitSettlement(Objects.requireNonNull(spendsByRequestId.get(step.get("request_id").asText())));
             case "expect_funds" -> assertFunds(getDevice(name), amount);
             default -> throw new IllegalArgumentException("unknown step " + step);
         }
@@ -144,6 +145,13 @@ class WalletScenarioTest {
                 case REFUSED -> "refused";
                 default -> exception.toString();
             };
+        }
+    }
+
+    private void awaitSettlement(Spend spend) {
+        for (int batchCount = 0; shop.ledger.getSpendStatus(spend).certificate() == null; batchCount++) {
+            assertThat(batchCount).as("batches until settlement").isLessThan(20);
+            shop.runBatches(1);
         }
     }
 
