@@ -47,6 +47,9 @@ import type { Signer, SigningKey } from "./signer.js";
 import { CallError, type Endpoint, getOnlyElement, type Method, type Transport } from "./transport.js";
 import { evidenceCodec } from "./votes.js";
 
+/** The first rules version under which the ledger registers transfers. */
+const REGISTRATION_RULES_VERSION = 5n;
+
 const ATTEMPT_TIMEOUT_MILLIS = 10_000;
 const DEBT_QUERY_TIMEOUT_MILLIS = 1_000;
 const STATUS_POLL_MILLIS = 5_000;
@@ -299,6 +302,18 @@ const METHODS = {
     request: struct({ owner: keyCodec, start: positionCodec }),
     response: struct({ spends: list(spendCodec), next: positionCodec, hasMore: bool }),
   },
+  getPolicy: {
+    id: 325,
+    request: empty,
+    response: struct({
+      rulesVersion: varint,
+      rulesHeight: varint,
+      minQuorumOverlap: varint,
+      minBond: varint,
+      reversalWindowMillis: varint,
+      committees: list(struct({ committeeId: committeeIdCodec, state: varint })),
+    }),
+  },
   getRegisteredTransfer: {
     id: 399,
     request: struct({ owner: keyCodec, paymentId: paymentIdCodec }),
@@ -489,8 +504,10 @@ export class Ledger {
   }
 
   /** Returns the first transfer that was registered with this owner and payment ID, or `undefined`. */
-  getRegisteredTransfer({ owner, paymentId }: Pick<Spend, "owner" | "paymentId">): Promise<Spend | undefined> {
+  async getRegisteredTransfer({ owner, paymentId }: Pick<Spend, "owner" | "paymentId">): Promise<Spend | undefined> {
     const partition = this.#network.getAccountPartition(owner);
+    const { rulesVersion } = await this.#call(partition, METHODS.getPolicy, undefined);
+    if (rulesVersion < REGISTRATION_RULES_VERSION) return undefined;
     return this.#call(partition, METHODS.getRegisteredTransfer, { owner, paymentId }).catch(ignoreNotFound);
   }
 

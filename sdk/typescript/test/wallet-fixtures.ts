@@ -36,7 +36,7 @@ export const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
 export const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
 export const [GET_STATUS, GET_MOVEMENTS] = [311, 329];
 export const GET_ANNOUNCEMENTS = 12;
-const GET_REGISTERED_TRANSFER = 399;
+const [GET_POLICY, GET_REGISTERED_TRANSFER] = [325, 399];
 export const [PROVE_LOCKS, READ_TRANSFERS, READ_FUNDINGS] = [347, 358, 359];
 const FIRST_OPERATOR_PORT = 100;
 const { networkId } = ANCHORS;
@@ -188,6 +188,7 @@ export class MockNetwork extends MockTransport {
   migrationEndKeyHash = 1n << 32n;
   movementCount = 0n;
   hidesOffsets = false;
+  isLedgerUpgraded = true;
 
   constructor() {
     super({});
@@ -231,8 +232,18 @@ export class MockNetwork extends MockTransport {
         const spends = this.#transfers.slice(start.eventIndex, start.eventIndex + 1);
         return { spends, next: { ...start, eventIndex: start.eventIndex + spends.length }, hasMore: spends.length > 0 };
       },
-      [GET_REGISTERED_TRANSFER]: ({ paymentId: { nonce } }: Spend) =>
-        this.#registeredTransfersByNonce.get(nonce) ?? Promise.reject(new CallError("NOT_FOUND", nonce)),
+      [GET_POLICY]: () => ({
+        rulesVersion: this.isLedgerUpgraded ? 5n : 4n,
+        rulesHeight: 1n,
+        minQuorumOverlap: 1n,
+        minBond: 0n,
+        reversalWindowMillis: 0n,
+        committees: [],
+      }),
+      [GET_REGISTERED_TRANSFER]: ({ paymentId: { nonce } }: Spend) => {
+        if (!this.isLedgerUpgraded) throw new CallError("UNKNOWN_METHOD", "unknown method get_registered_transfer");
+        return this.#registeredTransfersByNonce.get(nonce) ?? Promise.reject(new CallError("NOT_FOUND", nonce));
+      },
       [READ_FUNDINGS]: () => ({ fundings: [], nextMaxIndex: 0n }),
       [GET_ANNOUNCEMENTS]: () => [],
       [GET_ACCOUNT]: () => ({ balance: this.#accountBalance, refundDebt: 0n }),
@@ -300,6 +311,8 @@ export class MockNetwork extends MockTransport {
 
   #runOperation(submission: Uint8Array) {
     const { operation } = decode(signedOperationCodec, submission.subarray(1)).body;
+    if (operation.kind === "registerTransfer" && !this.isLedgerUpgraded)
+      throw new CallError("MALFORMED", "unknown operation tag");
     if (operation.kind === "registerTransfer" && !this.#registerTransfer(operation.spend)) {
       return createReceipt(submission, "already_registered", 43);
     }

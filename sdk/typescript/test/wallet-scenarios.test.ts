@@ -116,6 +116,9 @@ class ScenarioRun {
         return transport.stoppedServices.add(step.service);
       case "resume":
         return transport.resumeServices();
+      case "use_old_ledger":
+        transport.isLedgerUpgraded = false;
+        return;
       case "await_settlement":
         // The mock settles every certificate as it resumes.
         return assert.equal(transport.stoppedServices.size, 0, message);

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -87,6 +88,14 @@ final class TransferRegistry {
 
     /** Returns the registered transfer of the request of {@code spend}, unless that is {@code spend} itself. */
     CompletableFuture<Optional<Spend>> fetchOtherTransfer(Spend spend) {
+        int partition = context.ledger().getRouting().getAccountPartition(spend.owner());
+        return Futures.<NetworkPolicy>call(callback -> context.ledger().getPolicy(partition, callback))
+                .thenCompose(policy -> policy.rulesVersion() < Operation.RegisterTransfer.RULES_VERSION
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : queryOtherTransfer(spend));
+    }
+
+    private CompletableFuture<Optional<Spend>> queryOtherTransfer(Spend spend) {
         var query = new RegisteredTransferQuery(spend.owner(), spend.paymentId());
         return Futures.<CallResult<Spend>>capture(callback -> context.ledger().getRegisteredTransfer(query, callback))
                 .thenApply(result ->

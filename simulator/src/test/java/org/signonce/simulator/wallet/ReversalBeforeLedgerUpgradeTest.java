@@ -8,21 +8,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.LedgerMethods;
-import org.signonce.protocol.api.ledger.NetworkPolicy;
-import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.protocol.api.ledger.SignedOperation;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Cancellable;
-import org.signonce.simulator.guarantor.Decorators;
-import org.signonce.simulator.network.NetworkScenario;
-import org.signonce.simulator.network.Testbed;
 
 /** Upgraded gateways beside a ledger that reports rules version 4, and so fails the reversals that it would have to list. */
 class ReversalBeforeLedgerUpgradeTest {
     private static final long PRICE = 300;
 
-    private boolean isLedgerUpgraded;
-    private final Shop shop = new Shop(createTestbed());
+    private final OldLedgerFixture ledger = new OldLedgerFixture(/* isUpgraded= */ false);
+    private final Shop shop = new Shop(ledger.createTestbed());
     private final Payment tap = shop.createWallet(Shop.MANUAL).fundLocks(1_000).signUnusedPayment(PRICE);
 
     @Test
@@ -51,7 +44,7 @@ class ReversalBeforeLedgerUpgradeTest {
         shop.runBatches(20);
         assertThat(shop.reverseAtGateway(tap).isRetryable()).isTrue();
 
-        isLedgerUpgraded = upgradesLedger;
+        ledger.isUpgraded = upgradesLedger;
         if (!upgradesLedger) {
             loss.cancel();
         }
@@ -67,33 +60,5 @@ class ReversalBeforeLedgerUpgradeTest {
 
     private boolean isReturned() {
         return shop.ledger.getSpendStatus(tap.spend()).certificate() != null;
-    }
-
-    private Testbed createTestbed() {
-        var testbed = new Testbed(
-                1, _ -> NetworkScenario.createScripted(1, NetworkScenario.Behavior.HONEST, Shop.LONG_LIFETIME_MILLIS));
-        testbed.environmentDecorator = (_, environment) -> Decorators.wrapHandler(
-                Decorators.rewriteResponses(environment, LedgerMethods.GET_POLICY, this::lowerRulesVersion),
-                LedgerMethods.SUBMIT_OPERATIONS,
-                handler -> (caller, submission, responder) -> {
-                    boolean needsList = SignedOperation.LIST_CODEC.decode(testbed.networkId, submission).stream()
-                            .anyMatch(signed -> signed.operation() instanceof Operation.ReverseSigned);
-                    if (needsList && !isLedgerUpgraded) {
-                        responder.fail(ErrorCode.MALFORMED, "unknown operation tag");
-                    } else {
-                        handler.handle(caller, submission, responder);
-                    }
-                });
-        return testbed;
-    }
-
-    private NetworkPolicy lowerRulesVersion(NetworkPolicy policy) {
-        return new NetworkPolicy(
-                isLedgerUpgraded ? policy.rulesVersion() : 4,
-                policy.rulesHeight(),
-                policy.minQuorumOverlap(),
-                policy.minBond(),
-                policy.reversalWindowMillis(),
-                policy.committees());
     }
 }

@@ -29,7 +29,8 @@ import org.signonce.runtime.simulated.SimulatedNetwork;
 
 /** Runs the scenarios that the TypeScript wallet runs too. */
 class WalletScenarioTest {
-    private final Shop shop = new Shop(1);
+    private final OldLedgerFixture ledger = new OldLedgerFixture(/* isUpgraded= */ true);
+    private final Shop shop = new Shop(ledger.createTestbed());
     private final SimulatedNetwork network = shop.simulation.getNetwork();
     private final Shop.Device original = shop.createWallet(Shop.MANUAL);
     private final Map<String, Shop.Device> devicesByName = new HashMap<>(Map.of("original", original));
@@ -89,7 +90,10 @@ class WalletScenarioTest {
                 network.heal();
                 shop.runBatches(3);
             }
-            case "await_settlement" -> awaitSettlement(Objects.requireNonNull(spendsByRequestId.get(step.get("request_id").asText())));
+            case "use_old_ledger" -> ledger.isUpgraded = false;
+            case "await_settlement" ->
+                awaitSettlement(Objects.requireNonNull(
+                        spendsByRequestId.get(step.get("request_id").asText())));
             case "expect_funds" -> assertFunds(getDevice(name), amount);
             default -> throw new IllegalArgumentException("unknown step " + step);
         }

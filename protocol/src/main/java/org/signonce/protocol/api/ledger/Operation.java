@@ -236,6 +236,9 @@ public sealed interface Operation extends Encodable {
      * @param lock any lock of the owner, which shows that the key has held money
      */
     record RegisterTransfer(Spend spend, ProvenLock lock) implements Operation {
+        /** The first rules version under which the ledger runs this operation. */
+        public static final int RULES_VERSION = 5;
+
         private static final int TAG = 39;
 
         @Override
