@@ -159,3 +159,8 @@ At 120,300/s. Each cell gives the median, the 90th percentile and the highest ma
 3. **A lane with one dead and one starved gateway.** When a gateway lost power, a peer's host was withholding 55%. The third gateway accepted 2,200/s and refused up to 17,000/s, repeats included, and the network's success fell to 0.57 to 0.81 for 20 s.
 4. **Stuck races again.** About 20,000 spends waited for the dead operator. Once an overload had made the operators' answers vary, failed attempts reopened each other's groups, and all gateways together started 2,900 releases a second,
    also two minutes after the load had ended. A partition now allows 24 further attempts a second for refused spends, and eight more for each that returns.
+
+### Run 4
+
+The question: were the generators the main cause? The same cores are divided differently: 15 generators with 7 cores, ledger nodes with 4 and watchtowers with 2, which makes 291 machines with 993 cores.
+The rate is the peak throughout, and the machine faults fall into its last 110 s.
