@@ -79,3 +79,18 @@ and two copies from 1.15 to 0.78 µs, in a microbenchmark with up to 18 million 
 - **A restart needs cores.** Its warm-up runs at normal priority. On 6 cores, two concurrent restarts took the success of `stalls` to nearly 0 for 45 s, and to 0.38 for the run. That run preceded all changes above.
 - **Reconnecting terminals still share threads.** The next steps would be handshakes off the load threads, and a longer spread of the probes after a refused connection.
 - At half the gateways' capacity, the burst of hedges can still make a standby refuse a few of them.
+
+## On 32 cores
+
+Single runs of 7480d36f with the shipped workloads, shortened with `--duration`.
+
+| Workload | Seconds | Success | Worst 10 s | Violations |
+|---|---|---|---|---|
+| `chaos`, seed 15723, with other work on the machine | 120 | 0.692 | 0.001 | None |
+| The same on a quiet machine | 70 | 0.957 | 0.79 | None |
+| The same with `batch_interval_micros` 30000 | 70 | 0.965 | 0.76 | None |
+| `stalls` at 20,000/s, seed 423 | 90 | **0.365** | 0.046 | 2,253 late returns, the slowest after 21 batches of 1.5 s |
+
+I had suspected the 10 ms batches of using up the slack. They cost a tenth more CPU, but the success is the same with 30 ms. In `stalls` the success fell below 0.2 while two guarantors warmed up, and again while a gateway did,
+which took 45 s. `chaos` kept the machine 80 to 86% busy during its restarts. So the next step is a warm-up that yields to the other nodes of its machine, or a restarted node on cores of its own.
+`fallback` and `respend` were not run at this size.

@@ -164,3 +164,28 @@ At 120,300/s. Each cell gives the median, the 90th percentile and the highest ma
 
 The question: were the generators the main cause? The same cores are divided differently: 15 generators with 7 cores, ledger nodes with 4 and watchtowers with 2, which makes 291 machines with 993 cores.
 The rate is the peak throughout, and the machine faults fall into its last 110 s.
+
+**It was far worse** (4e1be0ce). From the warm-up on, it accepted 51,000 to 75,000/s with a success of 0.21 to 0.35 and a p50 of 200 ms, before the machine faults as much as during them.
+It was stopped in the drain, so its history was not checked. It did not answer the question, because three things changed at once: the hosts, the ledger's cores and the gateways' share for urgent returns.
+
+| In the first 150 s, percent: median / 90th percentile / highest | Gateways | Ledger | Guarantors | Watchtowers | Generators |
+|---|---|---|---|---|---|
+| Computing in Java | 29 / 33 / 35 | 16 / 41 / 44 | 26 / 37 / 42 | 46 / 63 / 63 | 25 / 32 / 33 |
+| Sending | 21 / 27 / 28 | 8 / 11 / 15 | 9 / 11 / 14 | 12 / 17 / 17 | 17 / 19 / 19 |
+| Withheld by the host | **18 / 25 / 40** | 5 / 19 / 19 | 7 / 28 / 57 | 12 / 33 / 33 | 11 / 37 / 42 |
+| Idle, with or without a disk request | 33 / 37 / 43 | 71 / 86 / 90 | 54 / 72 / 93 | 20 / 46 / 46 | 47 / 56 / 64 |
+| The busiest thread, of one core | 50 / 56 / 59 | 21 / **86 / 93** | 42 / 54 / 65 | 50 / 74 / 74 | 46 / 58 / 60 |
+
+The stages' medians were 21 ms for the batch, 83 for the quorum, 9 for the payment ID and 36 for the outbox. Releases stayed at 12 to 45 a second for a gateway, so the bound on further attempts held.
+
+## What stands in the way
+
+- **One ledger partition collapsed and did not recover.** In run 4 its event loop was 90 to 98% busy from the first measured second, and a receipt took 13 to 29 s. It settled 417,000 of its lane's 3.4 million accepted payments; the others
+  stayed in the outboxes. Two minutes after the load it still settled almost none, and 260,000 voided spends were listed. A profile then had 20% of the loop in guarantors' lock lookups, 19% in signing lock proofs for returns, and 22% in receiving requests.
+  My reading, not tested: a late partition publishes no receipts, so 60 operators fall back to lookups, and returns that time out ask for their proofs again. Both keep it late. A second partition settled 2.1 million where the healthy ones settled 4.9.
+  Certificates must go before queries, proofs must be signed off the loop, and work whose caller has given up must not be started.
+- **A slow gateway slows every lane.** It is a home of payment IDs for all of them. With some gateway 40 to 59% withheld in every 10 s, payments waited 10 to 20 ms for their IDs after the quorum, against 0 to 3 in run 3.
+- **Failure doubles the load.** Four of five failed taps are tried again, and each also needs a reversal and a return. Once the median tap nears 200 ms, the network stays there.
+- **The margin is small on these hosts.** A calm tap takes 105 ms, so a machine at half speed brings its taps near the deadline. Of 105 ms, 49 are the quorum and 18 the outbox, in sequence.
+- **Generators share a machine's stalls** among 1,000 terminals, and need more headroom than the 1,000 cores leave them.
+- The loss of a site, ten minutes at the peak, and twice the peak have not been run.

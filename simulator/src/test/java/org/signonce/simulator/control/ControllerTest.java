@@ -2,6 +2,7 @@ package org.signonce.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,7 +71,12 @@ class ControllerTest {
     /** Shows that the previous test needs the standby copy. */
     @Test
     void waitsForTheFullCopyOfAShardWithoutAStandbyCopy() {
-        assertThat(measureSlowFailover(4, 0, Integer.MAX_VALUE)).isGreaterThan(Duration.ofSeconds(14));
+        Duration failoverTime = measureSlowFailover(4, 0, Integer.MAX_VALUE);
+
+        assertThat(failoverTime).isGreaterThan(Duration.ofSeconds(14));
+        expectFailure(
+                "a large shard without a standby copy needs over 5 s for a failover",
+                () -> assertThat(failoverTime).isLessThan(Duration.ofSeconds(5)));
     }
 
     /** The pages are so slow that a full copy takes 14 s, as with 30 million locks. */
