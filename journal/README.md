@@ -270,6 +270,7 @@ and mark the entries that it supersedes.
 - [Capacity and recovery on separate gates](measurements/capacity-on-separate-gates.md). **Superseded in part** by [Trap limits, compile thresholds and the cost of the warm-up](decisions/jvm-options.md)
 - [The cost of wide committees on real machines](measurements/committee-trade-off.md)
 - [What the fixes of 0.4.0 cost at 20,000 transfers/s](measurements/cost-of-the-0.4.0-fixes.md)
+- [What the speed work gained on one machine](measurements/speed-work-on-one-machine.md)
 - [What the homes, the list of voided spends and the new evidence path cost](measurements/cost-of-the-0.5.0-fixes.md)
 - [Cost of the safety rules](measurements/cost-of-the-safety-rules.md)
 - [Real machines, up to full scale](measurements/full-scale.md)

@@ -1,0 +1,42 @@
+# What the speed work gained on one machine
+
+Release 0.4.0 and 604fd715 ran alternately on a 32-core AMD EPYC VM without AVX-512. The workload was `gates.json` with four phases: 30 s at 30,000/s, and 20 s each at 40,000, 50,000 and 60,000/s.
+"Host wait" is the time for which the VM's CPUs waited for the host in the whole run. The load generator of 604fd715 polls every millisecond instead of every two, which is worth about 1.5 ms.
+
+| Commit | Host wait, s | Success at 30,000 | 40,000 | 50,000 | 60,000 | p50 / p99 at 30,000, ms | Late returns |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 9 | 1 | 0.99999 | 0.61 | 0.32 | 74 / 107 | Yes |
+| 604fd715 | 16 | 1 | 0.99999 | 1 | 0.37 | 34 / 55 | Yes |
+| 0.4.0 | 1,001 | 0.19 | 0.15 | 0.12 | 0.18 | 162 / 336 | Yes |
+| 604fd715 | 292 | 1 | 0.23 | 0.16 | 0.13 | 38 / 85 | No |
+| 0.4.0 | 57 | 1 | 1 | 0.57 | 0.32 | 72 / 103 | Yes |
+| 604fd715 | 8 | 1 | 1 | 0.37 | 0.38 | 34 / 52 | No |
+
+No run had another violation or an unsettled transfer.
+
+| At 30,000/s, runs that held it | 0.4.0 | 604fd715 |
+|---|---|---|
+| Guarantors, µs per transfer | 218, 204 | 191, 197, 193 |
+| Gateways | 108, 103 | 115, 125, 114 |
+| Ledger | 51, 46 | 42, 46, 43 |
+| Watchtowers | 12, 12 | 11, 11, 10 |
+| Load generator | 126, 119 | 125, 137, 124 |
+| Resident memory of the servers, GiB | 41.4, 41.1 | 37.1, 37.1, 37.0 |
+
+The latency halved, and the CPU time and the capacity did not change. Three times as many batches took up what the cheaper batches saved, and most of the other work was aimed at wide committees.
+
+## Single runs of 7480d36f
+
+| Workload | Host wait, s | Result |
+|---|---|---|
+| `overload` at 40,000/s, with 30 s at three times that | 28 | A goodput of 19,700/s, or half the capacity; 0.4.0 kept about two thirds. The success was 0.98 after 5 s and 0.9997 after 6. No violation |
+| `gates.json` at 30,000/s in three emulated sites | 679 | **A success of 0.001.** It was stopped in the drain, and not checked |
+| `stalls` | 694 | A success of 0.41, and late returns |
+
+The last two had a contended host, and were the only ones with three sites, so they cannot separate the two causes.
+
+## What stands in the way
+
+- 80,000/s with bursts leaves about 260 µs for a transfer, and it takes 485. No part is larger than a fifth. A terminal's request costs about 40 µs at each end, mostly in the kernel; the seven signature checks take about 90;
+  and each commit needs three [wake-ups](../decisions/wake-ups.md) of 25 to 45 µs.
+- The load generator takes a quarter of the machine's work, and several times as much in an overload, when the servers need the cores.
