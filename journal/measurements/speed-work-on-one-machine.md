@@ -33,7 +33,7 @@ The latency halved, and the CPU time and the capacity did not change. Three time
 | `gates.json` at 30,000/s in three emulated sites | 679 | **A success of 0.001.** It was stopped in the drain, and not checked |
 | `stalls` | 694 | A success of 0.41, and late returns |
 
-The last two had a contended host, and were the only ones with three sites, so they cannot separate the two causes.
+The last two had a contended host. On a quiet machine, the same three-site run had a success of 0.99999, a p50 of 88 ms, a p99 of 117 and no violation. `stalls` [failed there too](../decisions/single-stalls.md#on-32-cores).
 
 ## What stands in the way
 
