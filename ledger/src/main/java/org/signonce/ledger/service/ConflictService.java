@@ -45,8 +45,8 @@ public final class ConflictService {
     public ConflictService(Environment environment, Partition partition) {
         this.environment = environment;
         this.partition = partition;
-        scheduler = new QueryScheduler(environment);
-        loader = partition.createLoader();
+        scheduler = partition.createQueryScheduler();
+        loader = partition.createLoader(scheduler);
     }
 
     public void register() {
@@ -69,8 +69,8 @@ public final class ConflictService {
                         }
                         onFinished.run();
                     });
-            if (partition.admitUncommitted(responder) && !scheduler.tryAdd(caller, query)) {
-                responder.fail(ErrorCode.OVERLOADED, "too many queries are outstanding");
+            if (partition.admitUncommitted(responder)) {
+                scheduler.submitQuery(caller, responder, query);
             }
         });
     }

@@ -101,16 +101,11 @@ final class FundsWatches {
         }
 
         void scheduleQuery() {
-            if (!scheduler.tryAdd(caller, this::runQuery)) {
-                responder.fail(ErrorCode.OVERLOADED, "too many queries are outstanding");
-            }
+            scheduler.submitQuery(caller, responder, this::runQuery);
         }
 
         private void runQuery(Runnable onFinished) {
-            if (!responder.isOpen()) {
-                onFinished.run();
-                return;
-            }
+
             loader.<Funds>query(
                     () -> new CallResult.Success<>(
                             partition.getView().getLocks().getFunds(query)),

@@ -19,11 +19,14 @@ import org.signonce.runtime.rpc.Responder;
  * Connections take turns, so hundreds of guarantors would otherwise precede each query that a failed tap's return needs.
  */
 final class LockLookupService {
-    /**
-     * After an outage, every operator asks about every lock whose certificate is still in an outbox. Without this limit, that would
-     * take half of the event loop from the backlog, whose receipts make the lookups unnecessary.
-     */
+    /** A guarantor of release 0.4.0 asks about every paid lock, and so does one that has restarted. */
     private static final int MAX_LOCKS_PER_SECOND = 200_000;
+
+    /**
+     * While settlement is late, every operator asks about every lock whose certificate is still in an outbox, and would learn
+     * nothing. Only a lookup this small is served then, which is how a guarantor asks about its few busy locks.
+     */
+    private static final int MAX_LOCKS_WHILE_LATE = 16;
 
     private final Environment environment;
     private final Partition partition;
@@ -35,8 +38,8 @@ final class LockLookupService {
     LockLookupService(Environment environment, Partition partition) {
         this.environment = environment;
         this.partition = partition;
-        scheduler = new QueryScheduler(environment);
-        loader = partition.createLoader();
+        scheduler = partition.createQueryScheduler();
+        loader = partition.createLoader(scheduler);
     }
 
     void register() {
@@ -58,11 +61,14 @@ final class LockLookupService {
                 responder.fail(
                         ErrorCode.INVALID_ARGUMENT,
                         "partition=%d does not hold the subject of the query".formatted(index));
-            } else if (!tryAdmitLocks(locks.size())
-                    || !scheduler.tryAdd(caller, onFinished -> runLookup(lookup, locks, responder, onFinished))) {
-                responder.fail(
-                        ErrorCode.OVERLOADED,
-                        "the partition looks up at most %d locks a second".formatted(MAX_LOCKS_PER_SECOND));
+            } else if (locks.size() > MAX_LOCKS_WHILE_LATE
+                    && partition.getSettlementLag().isLate()) {
+                scheduler.refuseQuery(responder, "settlement is late; the settlement feed will cover these locks");
+            } else if (!tryAdmitLocks(locks.size())) {
+                scheduler.refuseQuery(
+                        responder, "the partition looks up at most %d locks a second".formatted(MAX_LOCKS_PER_SECOND));
+            } else {
+                scheduler.submitQuery(caller, responder, onFinished -> runLookup(lookup, locks, responder, onFinished));
             }
         });
     }
@@ -81,10 +87,7 @@ final class LockLookupService {
             List<LockReference> locks,
             Responder<R> responder,
             Runnable onFinished) {
-        if (!responder.isOpen()) {
-            onFinished.run();
-            return;
-        }
+
         loader.<R>query(
                 () -> new CallResult.Success<>(lookup.apply(partition.getView(), locks)),
                 result -> partition.getLog().awaitCommitted(() -> {

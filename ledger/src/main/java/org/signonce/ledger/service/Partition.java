@@ -50,6 +50,12 @@ public final class Partition {
     private final SnapshotStore snapshots;
     private final IoQueue historyWrites;
     private final HistoryLoader commandLoader;
+
+    /** Separate, so that the command whose turn it is does not wait for the reads of the whole backlog. */
+    private final HistoryLoader prefetchLoader;
+
+    private final SettlementLag settlementLag;
+    private final QueryBudget queryBudget;
     private HistoryFile history;
     private PartitionState state;
     private final List<Consumer<PartitionState.Result>> changeListeners = new ArrayList<>();
@@ -78,6 +84,9 @@ public final class Partition {
         history = new HistoryFile(store, log, replica.getHead().extent(), historyWrites);
         state = new PartitionState(setup, history);
         commandLoader = createLoader();
+        prefetchLoader = createLoader();
+        settlementLag = new SettlementLag(environment);
+        queryBudget = new QueryBudget(environment, settlementLag::isLate);
     }
 
     /** Loads a snapshot, replays the log, reconciles with the mirror and then starts to serve. */
@@ -112,7 +121,21 @@ public final class Partition {
     }
 
     HistoryLoader createLoader() {
-        return new HistoryLoader(store, () -> history, environment.getStorage().createIoQueue());
+        return new HistoryLoader(store, () -> history, environment.getStorage().createIoQueue(), Runnable::run);
+    }
+
+    /** Returns a loader for the queries of {@code scheduler}, whose repetitions count toward the {@link QueryBudget} too. */
+    HistoryLoader createLoader(QueryScheduler scheduler) {
+        return new HistoryLoader(
+                store, () -> history, environment.getStorage().createIoQueue(), scheduler::continueQuery);
+    }
+
+    QueryScheduler createQueryScheduler() {
+        return new QueryScheduler(environment, queryBudget);
+    }
+
+    SettlementLag getSettlementLag() {
+        return settlementLag;
     }
 
     StreamStore getStore() {
@@ -171,7 +194,7 @@ public final class Partition {
     void prefetch(List<Command> commands, Consumer<ReadSet> callback) {
         ReadSet readSet = createReadSet();
         List<Command> pending = new ArrayList<>(commands);
-        commandLoader.compute(
+        prefetchLoader.compute(
                 readSet,
                 () -> {
                     List<Command> round = List.copyOf(pending);

@@ -69,14 +69,14 @@ final class PaymentQueries {
     /** Separate, so that long feeds cannot delay lookups. */
     private final HistoryLoader feedLoader;
 
-    PaymentQueries(Environment environment, Partition partition) {
+    PaymentQueries(Environment environment, Partition partition, QueryScheduler scheduler) {
         this.partition = partition;
         networkId = partition.getParameters().networkId();
         index = new PaymentIndex(partition.getStore());
         partition.getStore().getLocalDisk().attachResource(index);
         indexer = new PaymentIndexer(environment, partition, index);
-        lookupLoader = partition.createLoader();
-        feedLoader = partition.createLoader();
+        lookupLoader = partition.createLoader(scheduler);
+        feedLoader = partition.createLoader(scheduler);
     }
 
     void startIndexing() {

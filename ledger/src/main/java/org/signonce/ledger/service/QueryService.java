@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
@@ -41,7 +42,6 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Responder;
@@ -73,28 +73,24 @@ public final class QueryService {
     private final LongPolls statusPolls;
     private final LongPolls evidencePolls;
 
-    private final Counter overloadCounter;
+    private final ProofSigner signer;
 
     public QueryService(Environment environment, Partition partition, SubmissionQueue submissions) {
         this.environment = environment;
         this.partition = partition;
         this.submissions = submissions;
         networkId = partition.getParameters().networkId();
-        scheduler = new QueryScheduler(environment);
-        loader = partition.createLoader();
-        logReader = new LogReader(partition.createLoader());
-        movementReader = new LogReader(partition.createLoader());
-        payments = new PaymentQueries(environment, partition);
+        scheduler = partition.createQueryScheduler();
+        loader = partition.createLoader(scheduler);
+        logReader = new LogReader(partition.createLoader(scheduler));
+        movementReader = new LogReader(partition.createLoader(scheduler));
+        payments = new PaymentQueries(environment, partition, scheduler);
         statusPolls = new LongPolls(
                 environment, () -> partition.getView().getArchive().getSealedHeight());
         evidencePolls = new LongPolls(
                 environment, () -> partition.getView().getEvidenceFeed().getSize() - 1L);
 
-        overloadCounter = environment
-                .getMetrics()
-                .getCounter(
-                        "signonce_ledger_overloaded_queries_total",
-                        "Queries refused because too many were outstanding");
+        signer = new ProofSigner(environment);
     }
 
     /** Requires that the partition has recovered. */
@@ -136,20 +132,22 @@ public final class QueryService {
         serve(
                 LedgerMethods.GET_LOCK,
                 lockId -> succeedIfFound(partition.getView().getLocks().findLock(lockId), "lock_id=" + lockId));
-        serve(
+        serveSigned(
                 LedgerMethods.PROVE_LOCKS,
+                List::size,
                 lockIds ->
-                        new CallResult.Success<>(partition.getView().getLocks().proveLocks(lockIds)));
+                        new CallResult.Success<>(partition.getView().getLocks().prepareProofs(lockIds)));
         serve(LedgerMethods.GET_LOCK_IDS, this::getLockIds);
         serve(LedgerMethods.GET_OWNER_LOCKS, this::getOwnerLocks);
         serve(LedgerMethods.GET_SPEND_STATUSES, spends -> querySpends(spends, PartitionView::getSpendStatus));
         serve(LedgerMethods.GET_SPEND_DETAILS, spends -> querySpends(spends, PartitionView::getSpendDetails));
         serveAsync(LedgerMethods.GET_COIN_USE, this::getCoinUse);
         serveAsync(LedgerMethods.GET_SPEND_VERDICTS, this::getSpendVerdicts);
-        serve(
+        serveSigned(
                 LedgerMethods.PROVE_REVERSALS,
+                _ -> 1,
                 spends -> querySpends(spends, PartitionView::getSpendStatus)
-                        .map(statuses -> SignedStatuses.sign(
+                        .map(statuses -> () -> SignedStatuses.sign(
                                 networkId,
                                 spends,
                                 statuses,
@@ -216,6 +214,21 @@ public final class QueryService {
         serveAsync(method, (request, reply) -> loader.query(() -> query.apply(request), reply));
     }
 
+    /** The supplier that {@code query} returns signs the answer on a worker thread. */
+    private <Q, R> void serveSigned(
+            Method<Q, R> method, ToIntFunction<Q> signatureCounter, Function<Q, CallResult<Supplier<R>>> query) {
+        environment.getNetwork().register(method, (caller, request, responder) -> {
+            AsyncQuery<Q, R> signedQuery = (_, reply) -> loader.query(
+                    () -> query.apply(request),
+                    CallResult.forwardFailure(
+                            reply,
+                            answer -> signer.signAnswer(caller, signatureCounter.applyAsInt(request), answer, reply)));
+            if (partition.admit(responder)) {
+                scheduleQuery(caller, signedQuery, request, responder);
+            }
+        });
+    }
+
     private <Q, R> void serveAsync(Method<Q, R> method, AsyncQuery<Q, R> query) {
         environment.getNetwork().register(method, (caller, request, responder) -> {
             if (partition.admit(responder)) {
@@ -225,17 +238,11 @@ public final class QueryService {
     }
 
     private <Q, R> void scheduleQuery(Caller caller, AsyncQuery<Q, R> query, Q request, Responder<R> responder) {
-        if (!scheduler.tryAdd(caller, onFinished -> runQuery(query, request, responder, onFinished))) {
-            overloadCounter.increment();
-            responder.fail(ErrorCode.OVERLOADED, "too many queries are outstanding");
-        }
+        scheduler.submitQuery(caller, responder, onFinished -> runQuery(query, request, responder, onFinished));
     }
 
     private <Q, R> void runQuery(AsyncQuery<Q, R> query, Q request, Responder<R> responder, Runnable onFinished) {
-        if (!responder.isOpen()) {
-            onFinished.run();
-            return;
-        }
+
         query.run(
                 request,
                 result -> partition.getLog().awaitCommitted(() -> {
@@ -396,7 +403,6 @@ public final class QueryService {
         <P, R> void readPage(
                 Supplier<P> finder, BiFunction<P, LongFunction<byte[]>, R> expander, Consumer<CallResult<R>> reply) {
             if (logReadCount >= MAX_LOG_READS) {
-                overloadCounter.increment();
                 reply.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, "too many log reads are outstanding"));
                 return;
             }

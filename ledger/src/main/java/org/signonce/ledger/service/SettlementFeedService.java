@@ -25,7 +25,6 @@ import org.signonce.protocol.api.ledger.SettlementFeedMethods;
 import org.signonce.protocol.api.ledger.SettlementFeedPage;
 import org.signonce.protocol.api.ledger.SettlementFeedQuery;
 import org.signonce.protocol.api.ledger.TreeReceipt;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -55,19 +54,18 @@ public final class SettlementFeedService {
     public SettlementFeedService(Environment environment, Partition partition) {
         this.environment = environment;
         this.partition = partition;
-        scheduler = new QueryScheduler(environment);
-        loader = partition.createLoader();
+        scheduler = partition.createQueryScheduler();
+        loader = partition.createLoader(scheduler);
         feed = new SettlementFeed(environment.getRandom().nextLong(1, Long.MAX_VALUE / 2));
     }
 
     public void register() {
         environment.getNetwork().register(SettlementFeedMethods.READ_SETTLEMENT_FEED, (caller, query, responder) -> {
-            if (partition.admitUncommitted(responder)
-                    && !scheduler.tryAdd(caller, onFinished -> {
-                        responder.respond(readPage(query));
-                        onFinished.run();
-                    })) {
-                responder.fail(ErrorCode.OVERLOADED, "too many reads of the settlement feed are outstanding");
+            if (partition.admitUncommitted(responder)) {
+                scheduler.submitQuery(caller, responder, onFinished -> {
+                    responder.respond(readPage(query));
+                    onFinished.run();
+                });
             }
         });
         publishClosures();

@@ -12,7 +12,6 @@ import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedPage;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
-import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 
 /**
@@ -31,18 +30,17 @@ public final class SpendFeedService {
     public SpendFeedService(Environment environment, Partition partition) {
         this.environment = environment;
         this.partition = partition;
-        scheduler = new QueryScheduler(environment);
+        scheduler = partition.createQueryScheduler();
         incarnation = environment.getRandom().nextLong();
     }
 
     public void register() {
         environment.getNetwork().register(SpendFeedMethods.READ_SPEND_FEED, (caller, query, responder) -> {
-            if (partition.admitUncommitted(responder)
-                    && !scheduler.tryAdd(caller, onFinished -> {
-                        responder.respond(readPage(query));
-                        onFinished.run();
-                    })) {
-                responder.fail(ErrorCode.OVERLOADED, "too many reads of the spend feed are outstanding");
+            if (partition.admitUncommitted(responder)) {
+                scheduler.submitQuery(caller, responder, onFinished -> {
+                    responder.respond(readPage(query));
+                    onFinished.run();
+                });
             }
         });
     }

@@ -2,8 +2,10 @@ package org.signonce.ledger.service;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +28,26 @@ public final class SubmissionQueue {
         void run(Runnable onApplied);
     }
 
+    /** Each kind has a backlog of its own. Gateways back off with certificates, so reversals would take all of a shared one. */
+    enum Kind {
+        CERTIFICATES,
+        OTHER,
+        /** Anonymous submissions that get their position only after the {@link VerificationLane}. */
+        UNORDERED
+    }
+
+    private static final class Backlog {
+        private final Long2LongOpenHashMap bytesByConnection = new Long2LongOpenHashMap();
+        private long totalBytes;
+    }
+
     private static final class Slot {
         private @Nullable Iterator<Turn> turns;
     }
 
     private final long maxBacklogBytes;
     private final ArrayDeque<Slot> slots = new ArrayDeque<>();
-    private final Long2LongOpenHashMap backlogBytesByConnection = new Long2LongOpenHashMap();
-    private long backlogBytes;
-    private long unorderedBytes;
+    private final Map<Kind, Backlog> backlogsByKind = new EnumMap<>(Kind.class);
     private boolean isTurnRunning;
     private boolean isDraining;
 
@@ -43,28 +56,26 @@ public final class SubmissionQueue {
     }
 
     public long getBacklogBytes() {
-        return backlogBytes;
+        return backlogsByKind.values().stream()
+                .mapToLong(backlog -> backlog.totalBytes)
+                .sum();
     }
 
-    /**
-     * Reserves capacity for a submission, and returns the task that frees it, or null if the backlog is full. Submissions that are
-     * not {@code isOrdered} on arrival have a backlog of their own.
-     */
+    /** Reserves capacity for a submission, and returns the task that frees it, or null if the backlog of {@code kind} is full. */
     @Nullable
-    Runnable tryReserve(long connectionId, int sizeBytes, boolean isOrdered) {
-        if ((isOrdered ? backlogBytes - unorderedBytes : unorderedBytes) >= maxBacklogBytes
-                || backlogBytesByConnection.get(connectionId) > maxBacklogBytes / CONNECTION_SHARE_DIVISOR) {
+    Runnable tryReserve(long connectionId, int sizeBytes, Kind kind) {
+        Backlog backlog = backlogsByKind.computeIfAbsent(kind, _ -> new Backlog());
+        if (backlog.totalBytes >= maxBacklogBytes
+                || backlog.bytesByConnection.get(connectionId) > maxBacklogBytes / CONNECTION_SHARE_DIVISOR) {
             return null;
         }
         long weightBytes = Math.max(sizeBytes, MIN_WEIGHT_BYTES);
-        backlogBytes += weightBytes;
-        unorderedBytes += isOrdered ? 0 : weightBytes;
-        backlogBytesByConnection.addTo(connectionId, weightBytes);
+        backlog.totalBytes += weightBytes;
+        backlog.bytesByConnection.addTo(connectionId, weightBytes);
         return () -> {
-            backlogBytes -= weightBytes;
-            unorderedBytes -= isOrdered ? 0 : weightBytes;
-            if (backlogBytesByConnection.addTo(connectionId, -weightBytes) == weightBytes) {
-                backlogBytesByConnection.remove(connectionId);
+            backlog.totalBytes -= weightBytes;
+            if (backlog.bytesByConnection.addTo(connectionId, -weightBytes) == weightBytes) {
+                backlog.bytesByConnection.remove(connectionId);
             }
         };
     }

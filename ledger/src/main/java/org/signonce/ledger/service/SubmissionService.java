@@ -223,15 +223,28 @@ public final class SubmissionService {
         }
         boolean isOrdered = isFromAcquirer || lane.tryReserveOrdered(bytes.length);
         int orderedBytes = isOrdered && !isFromAcquirer ? bytes.length : 0;
-        Runnable release = queue.tryReserve(caller.connectionId(), bytes.length, isOrdered);
+        boolean isBundle = method.equals(LedgerMethods.SUBMIT_CERTIFICATES);
+        SubmissionQueue.Kind orderedKind = isBundle ? SubmissionQueue.Kind.CERTIFICATES : SubmissionQueue.Kind.OTHER;
+        Runnable release = queue.tryReserve(
+                caller.connectionId(), bytes.length, isOrdered ? orderedKind : SubmissionQueue.Kind.UNORDERED);
         if (release == null) {
             lane.releaseOrdered(orderedBytes);
             overloadCounter.increment();
             responder.fail(ErrorCode.OVERLOADED, "backlog_bytes=" + queue.getBacklogBytes());
             return;
         }
+        Runnable onAnswered =
+                isBundle && isFromAcquirer ? partition.getSettlementLag().trackBundle() : () -> {};
         var submission = new Submission(
-                isFromAcquirer, bytes, orderedBytes, responder, release, environment.getMonotonicNanos());
+                isFromAcquirer,
+                bytes,
+                orderedBytes,
+                responder,
+                () -> {
+                    release.run();
+                    onAnswered.run();
+                },
+                environment.getMonotonicNanos());
         Function<byte[], SubmissionVerifier.Verified> verification = verifications.get();
         if (!isOrdered) {
             lane.addVerification(
@@ -240,7 +253,7 @@ public final class SubmissionService {
                         queueActions(actions, queue.reserveSlot());
                         onVerified.run();
                     }));
-        } else if (method.equals(LedgerMethods.SUBMIT_CERTIFICATES)) {
+        } else if (isBundle) {
             addToGroup(submission);
         } else {
             verifyAndQueue(
@@ -379,18 +392,20 @@ public final class SubmissionService {
                 }
             }
         };
+        Consumer<CallResult<List<Decision>>> finish = verified.command()
+                        instanceof Command.RunOperations(List<SignedOperation> operations)
+                ? CallResult.forwardFailure(
+                        callback,
+                        decisions -> lateRefunds.completeRefunds(
+                                operations,
+                                decisions,
+                                completed -> keyAnnouncer.announceKeys(operations, () -> callback.accept(completed))))
+                : callback;
         return new Action(
                 verified.command(),
                 (readSet, onApplied) -> execute(submission, verified.command(), readSet, result -> {
-                    if (verified.command() instanceof Command.RunOperations(List<SignedOperation> operations)
-                            && result instanceof CallResult.Success<List<Decision>>(List<Decision> decisions)) {
-                        lateRefunds.completeRefunds(
-                                operations,
-                                decisions,
-                                completed -> keyAnnouncer.announceKeys(operations, () -> callback.accept(completed)));
-                    } else {
-                        callback.accept(result);
-                    }
+                    recordReturnsBefore(submission, verified.command(), readSet, finish)
+                            .accept(result);
                     onApplied.run();
                 }));
     }
@@ -424,24 +439,28 @@ public final class SubmissionService {
                 String refusal = admission.admitOperations(
                         run.operations(), submission.bytes().length, submission.isFromAcquirer());
                 if (refusal == null) {
-                    operationService.runOperations(
-                            run,
-                            submission.isFromAcquirer(),
-                            readSet,
-                            recordReturnsBefore(submission, command, readSet, callback));
+                    operationService.runOperations(run, submission.isFromAcquirer(), readSet, callback);
                 } else {
                     callback.accept(new CallResult.Failure<>(ErrorCode.UNAVAILABLE, refusal));
                 }
             }
-            case Command.ReleaseCoins _ ->
-                partition.loadAndExecute(command, readSet, recordReturnsBefore(submission, command, readSet, callback));
+
             default -> partition.loadAndExecute(command, readSet, callback);
         }
     }
 
-    /** A crash between the two commands sends no receipt, so the submission is repeated. */
+    /**
+     * A crash between the two commands sends no receipt, so the submission is repeated. The next submission does not wait for the
+     * history that this reads.
+     */
     private Consumer<CallResult<List<Decision>>> recordReturnsBefore(
-            Submission submission, Command command, ReadSet readSet, Consumer<CallResult<List<Decision>>> callback) {
+            Submission submission,
+            @Nullable Command command,
+            ReadSet readSet,
+            Consumer<CallResult<List<Decision>>> callback) {
+        if (!(command instanceof Command.RunOperations || command instanceof Command.ReleaseCoins)) {
+            return callback;
+        }
         return CallResult.forwardFailure(
                 callback,
                 decisions -> partition.compute(

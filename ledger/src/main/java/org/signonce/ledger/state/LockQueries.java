@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
@@ -74,8 +75,9 @@ public final class LockQueries {
                 .filter(entry -> entry.terms().committeeId() == query.committeeId() && isProvable(entry))
                 .limit(Funds.MAX_NEW_LOCKS)
                 .toList();
-        List<Optional<ProvenLock>> provenLocks = proveLocks(
-                entries.stream().map(entry -> locks.getId(entry.row())).toList());
+        List<Optional<ProvenLock>> provenLocks = prepareProofs(
+                        entries.stream().map(entry -> locks.getId(entry.row())).toList())
+                .get();
         List<LockStatus> statuses = new ArrayList<>();
         for (LockEntry entry : entries) {
             ProvenLock proven = provenLocks.get(statuses.size()).orElseThrow();
@@ -93,10 +95,11 @@ public final class LockQueries {
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
-    /** Signs only after all lookups have succeeded, because a miss repeats the whole query. */
-    public List<Optional<ProvenLock>> proveLocks(List<Hash> lockIds) {
+    /** Looks up {@code lockIds}, and returns the task that signs their proofs. Any thread may run it. */
+    public Supplier<List<Optional<ProvenLock>>> prepareProofs(List<Hash> lockIds) {
         NetworkId networkId = setup.routing().directory().parameters().networkId();
-        return DataNotLoaded.mapEach(lockIds, this::findProvableLock).stream()
+        List<Optional<ProvableLock>> provableLocks = DataNotLoaded.mapEach(lockIds, this::findProvableLock);
+        return () -> provableLocks.stream()
                 .map(found -> found.map(provable -> new ProvenLock(
                         provable.lock(),
                         LockProof.LedgerSignature.sign(

@@ -1,6 +1,7 @@
 package org.signonce.ledger.store;
 
 import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -21,6 +22,7 @@ public final class HistoryLoader {
     private final StreamStore store;
     private final Supplier<HistoryFile> history;
     private final IoQueue reads;
+    private final Executor continuations;
 
     /** A blocking computation. Each source retains what it has read, so a long task takes a new one for each part. */
     @FunctionalInterface
@@ -28,7 +30,9 @@ public final class HistoryLoader {
         T run(Supplier<HistorySource> sources) throws IOException;
     }
 
-    public HistoryLoader(StreamStore store, Supplier<HistoryFile> history, IoQueue reads) {
+    /** @param continuations runs, on the event loop, whatever follows a read */
+    public HistoryLoader(StreamStore store, Supplier<HistoryFile> history, IoQueue reads, Executor continuations) {
+        this.continuations = continuations;
         this.store = store;
         this.history = history;
         this.reads = reads;
@@ -82,10 +86,10 @@ public final class HistoryLoader {
         store.submit(
                 reads,
                 task,
-                result -> callback.accept(
+                result -> continuations.execute(() -> callback.accept(
                         result instanceof CallResult.Failure<T> failure
                                 ? new CallResult.Failure<>(ErrorCode.UNAVAILABLE, failure.message())
-                                : result));
+                                : result)));
     }
 
     private static <T> CallResult<T> runQuery(Supplier<CallResult<T>> query) {
