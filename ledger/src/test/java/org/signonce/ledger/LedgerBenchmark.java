@@ -32,6 +32,7 @@ import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.SignedRoot;
@@ -40,7 +41,9 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionStatus;
@@ -65,6 +68,9 @@ import org.signonce.runtime.tls.CertificateAuthority;
  * -DcommitteeSize=N} the committee, and {@code
  * -DsettlementOnly=true} skips the later phases. With {@code -Dages=true}, the only other argument is the lock count of one round,
  * and it compares a round after one earlier round with a round after a hundred.
+ *
+ * <p>{@code -DfailedPercent=P} reverses that share of the bundles first, and makes the queries of their return. {@code
+ * -DlookupRate=N} and {@code -DproofRate=N} ask about that many locks a second, without waiting for the answers.
  */
 public final class LedgerBenchmark {
     private static final long INTERVAL_MILLIS = 5000;
@@ -73,11 +79,15 @@ public final class LedgerBenchmark {
     private static final int MAX_ACTIVE_LOCKS = 1 << 20;
     private static final int BUNDLE_SIZE = Integer.getInteger("bundleSize", 256);
 
+    private static final int MERCHANT_COUNT = 14_000;
+    private static final int FAILED_PERCENT = Integer.getInteger("failedPercent", 0);
+
     private final TestNetwork keys =
             new TestNetwork(1, Integer.getInteger("threshold", 3), Integer.getInteger("committeeSize", 5));
     private final CertificateAuthority authority = CertificateAuthority.generate("ledger");
     private final List<SigningKey> owners =
             Stream.generate(keys::createKey).limit(OWNER_COUNT).toList();
+    private final SigningKey reversalKey = keys.createKey();
     private final List<Hash> activeLockIds = new ArrayList<>();
     private final Path root;
     private final NetworkDirectory directory;
@@ -206,6 +216,12 @@ public final class LedgerBenchmark {
         Phase phase = new Phase();
         fundLocks(lockCount, System.currentTimeMillis() + directory.parameters().lockLifetimeMillis());
         phase.report("funding", lockCount);
+        submit(owners.stream()
+                .limit(MERCHANT_COUNT)
+                .map(merchant -> sign(new Operation.RegisterReversalKey(reversalKey.getPublicKey()), merchant))
+                .toList());
+        awaitSealed(getSealedHeight() + 2);
+        startQueries();
         long[] offsets = new long[activeLockIds.size()];
         for (int roundSeconds : List.of(10, seconds / 2, seconds / 2)) {
             settle(rate, roundSeconds, hotPercent, offsets);
@@ -235,6 +251,7 @@ public final class LedgerBenchmark {
         ProductionEnvironment environment = ProductionEnvironment.builder(name, directory)
                 .setIdentity(authority.issue(name))
                 .createDataDirectory(root.resolve(name))
+                .setPeerThreadCount(Integer.getInteger("peerThreads", 0))
                 .exitOnHalt()
                 .build();
         environment.await(callback -> initializer.accept(environment.getStorage(), () -> callback.accept(true)));
@@ -274,6 +291,48 @@ public final class LedgerBenchmark {
         awaitSealed(height);
     }
 
+    private void startQueries() {
+        var queryClient = new LedgerClient(clientEnvironment, directory, Duration.ZERO);
+        long[] partitionKeys = owners.stream()
+                .mapToLong(owner -> PartitionKey.compute(keys.networkId, 0, owner.getPublicKey()))
+                .toArray();
+        repeatQuery(
+                Integer.getInteger("lookupRate", 0),
+                indexes -> queryClient.getSpentRanges(
+                        indexes.mapToObj(index -> new LockReference(
+                                        partitionKeys[index % OWNER_COUNT],
+                                        activeLockIds.get(index).word0(),
+                                        activeLockIds.get(index).word1()))
+                                .toList(),
+                        _ -> {}));
+        repeatQuery(
+                Integer.getInteger("proofRate", 0),
+                indexes -> queryClient.proveLocks(
+                        0, indexes.mapToObj(activeLockIds::get).toList(), _ -> {}));
+    }
+
+    /** Passes {@code query} the indexes of random locks, {@code lockRate} of them a second. */
+    private void repeatQuery(int lockRate, Consumer<IntStream> query) {
+        if (lockRate > 0) {
+            int lockCount = LedgerMethods.MAX_LOCK_REFERENCES;
+            clientEnvironment.execute(() ->
+                    clientEnvironment.schedule(Duration.ofSeconds(lockCount).dividedBy(lockRate), () -> {
+                        repeatQuery(lockRate, query);
+                        query.accept(clientEnvironment.getRandom().ints(lockCount, 0, activeLockIds.size()));
+                    }));
+        }
+    }
+
+    /** Makes the calls with which a gateway voids failed taps and prepares their return. */
+    private void reverseSpends(List<SignedOperation> reversals, List<Spend> spends, Runnable onProven) {
+        List<Hash> lockIds =
+                spends.stream().map(spend -> spend.inputs().getFirst().lockId()).toList();
+        client.submitOperations(reversals, decisions -> {
+            assertThat(decisions.getOrThrow()).allMatch(decision -> decision.outcome() == Outcome.VOIDED);
+            client.proveReversals(spends, _ -> client.proveLocks(0, lockIds, _ -> onProven.run()));
+        });
+    }
+
     private void settle(int rate, int seconds, int hotPercent, long[] offsets) throws InterruptedException {
         long[] latencyNanos = new long[(int) ((long) rate * seconds / BUNDLE_SIZE)];
         CountDownLatch receipts = new CountDownLatch(latencyNanos.length);
@@ -291,14 +350,28 @@ public final class LedgerBenchmark {
                         .mapToLong(index -> 280 * offsets[index]++)
                         .toArray();
                 signers.execute(() -> {
-                    byte[] encoded = createBundle(lockIndexes, inputOffsets).encode(/* isCompact= */ true);
+                    CertificateBundle certified = createBundle(lockIndexes, inputOffsets);
+                    byte[] encoded = certified.encode(/* isCompact= */ true);
+                    // The multiplier spreads the failed bundles evenly.
+                    boolean isFailed = bundleIndex * 37 % 100 < FAILED_PERCENT;
+                    List<SignedOperation> reversals = certified.certificates().stream()
+                            .filter(_ -> isFailed)
+                            .map(certificate ->
+                                    sign(new Operation.ReverseSigned(certificate.signedSpend()), reversalKey))
+                            .toList();
+                    List<Spend> spends = certified.certificates().stream()
+                            .map(Certificate::spend)
+                            .toList();
                     long sentNanos = System.nanoTime();
-                    clientEnvironment.execute(() -> client.submitBundle(0, encoded, result -> {
+                    Runnable submission = () -> client.submitBundle(0, encoded, result -> {
                         assertThat(result.getOrThrow().decisions())
-                                .allMatch(decision -> decision.outcome() == Outcome.SETTLED);
+                                .allMatch(decision ->
+                                        decision.outcome() == (isFailed ? Outcome.RETURNED : Outcome.SETTLED));
                         latencyNanos[bundleIndex] = System.nanoTime() - sentNanos;
                         receipts.countDown();
-                    }));
+                    });
+                    clientEnvironment.execute(
+                            isFailed ? () -> reverseSpends(reversals, spends, submission) : submission);
                 });
             }
         }
@@ -317,8 +390,8 @@ public final class LedgerBenchmark {
         for (int index = 0; index < lockIndexes.length; index++) {
             SigningKey owner = getOwner(lockIndexes[index]);
             Input input = new Input(activeLockIds.get(lockIndexes[index]), offsets[index], 280);
-            Payee merchant =
-                    new Payee.Account(getOwner(lockIndexes[index] % 14_000).getPublicKey());
+            Payee merchant = new Payee.Account(
+                    getOwner(lockIndexes[index] % MERCHANT_COUNT).getPublicKey());
             spends.add(
                     new Spend(keys.networkId, owner.getPublicKey(), 0, List.of(input), merchant, new PaymentId(1, 0, 0))
                             .sign(owner));
