@@ -176,6 +176,7 @@ and mark the entries that it supersedes.
 - [A key proof could halt a ledger mirror](bugs/key-proof-halts-mirror.md)
 - [A wallet did not show a late reversal's debt](bugs/late-debt-not-shown.md)
 - [Evidence for an older spend was late or never published](bugs/late-evidence.md)
+- [A ledger partition that fell behind stayed behind](bugs/late-partition-stayed-late.md)
 - [The ledger halted or stalled on ordinary hosts](bugs/ledger-on-ordinary-hosts.md)
 - [Two lock IDs with one 128-bit prefix could get a second vote](bugs/lock-id-collisions.md)
 - [Locks beyond a wallet's first 4,096 got no signed proof](bugs/locks-beyond-the-funds-query.md)
