@@ -259,6 +259,7 @@ and mark the entries that it supersedes.
 - [Wallets changed request IDs when they stored them](bugs/wallet-request-id-encoding.md)
 - [Wallets acted on a stale time or registry](bugs/wallet-stale-time-and-registry.md)
 - [Wallets accepted a revoked node's certificate](bugs/wallets-accepted-revoked-nodes.md)
+- [A watchtower compared each statement with all others](bugs/watchtower-compared-all-statements.md)
 - [A watchtower forgot its votes at a restart](bugs/watchtower-forgets-votes.md). **Superseded in part** by [Every reported spend is compared with the ledger](decisions/comparing-votes-with-the-ledger.md)
 - [The merchant's report was wrong or cut short](bugs/wrong-merchant-reports.md)
 

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
-import org.signonce.protocol.Input;
 import org.signonce.protocol.SignedRoot;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
@@ -61,6 +60,7 @@ final class OverlapDetector {
     private final BiConsumer<ReportSource, VoteLog.Entry> indexListener;
     private final Counter reportedSpends;
     private final Counter verifiedSpends;
+    private final Counter verifiedStatements;
 
     private record ScannedBundle(List<SignedSpend> spends, long[] voterMasks) {}
 
@@ -86,6 +86,9 @@ final class OverlapDetector {
         this.verifiedSpends = environment
                 .getMetrics()
                 .getCounter("signonce_watchtower_verified_spends_total", "Spends whose votes had to be verified.");
+        this.verifiedStatements = environment
+                .getMetrics()
+                .getCounter("signonce_watchtower_verified_statements_total", "Statements that had to be verified.");
     }
 
     /** Throws {@link DecodeException}, and changes nothing, if the report is malformed. */
@@ -147,7 +150,16 @@ final class OverlapDetector {
     }
 
     /** Indexes the entries of the valid {@code statements} like votes, and compares them with their operators' votes. */
-    void addStatements(ReportSource source, List<Statement> statements) {
+    void addStatements(ReportSource source, List<Statement> reported) {
+        // Each attempt at a release reports the same statements, and a repetition would add nothing to the index.
+        List<Statement> statements = reported.stream()
+                .filter(statement ->
+                        !statement.entries().stream().allMatch(entry -> index.containsStatementEntry(statement, entry)))
+                .toList();
+        if (statements.isEmpty()) {
+            return;
+        }
+        verifiedStatements.add(statements.size());
         long sizeBytes = statements.stream()
                 .mapToLong(statement -> statement.encode().length)
                 .sum();
@@ -181,10 +193,8 @@ final class OverlapDetector {
         if (logged.isStatement()) {
             Statement statement = Statement.CODEC.decode(networkId, logged.encoded());
             long operatorMask = operators.getMask(statement.operator());
-            logged.indexes().stream().forEach(entryIndex -> {
-                Statement.Entry entry = statement.entries().get(entryIndex);
-                index.addRange(bundle, entryIndex, getRange(statement, entry), entry.spendId(), operatorMask);
-            });
+            logged.indexes().stream()
+                    .forEach(entryIndex -> index.addStatementEntry(bundle, statement, entryIndex, operatorMask));
         } else {
             ScannedBundle scanned = scanBundle(logged.encoded());
             logged.indexes().stream().forEach(spendIndex -> {
@@ -243,10 +253,6 @@ final class OverlapDetector {
         });
     }
 
-    private static Input getRange(Statement statement, Statement.Entry entry) {
-        return new Input(statement.range().lockId(), entry.start(), entry.end() - entry.start());
-    }
-
     /** Adds the entries that the index lacks, and returns the votes that they may deny. */
     private List<VoteIndex.Match> indexStatement(ReportSource source, Statement statement) {
         var bundle = new VoteIndex.Bundle(statement.encode(), /* verified= */ true, source, /* isStatement= */ true);
@@ -255,27 +261,14 @@ final class OverlapDetector {
         BitSet indexed = new BitSet();
         for (int entryIndex = 0; entryIndex < statement.entries().size(); entryIndex++) {
             Statement.Entry entry = statement.entries().get(entryIndex);
-            Input range = getRange(statement, entry);
-            List<VoteIndex.Match> matches = new ArrayList<>();
-            index.collectMatches(range, entry.spendId(), operatorMask, matches);
-            if (matches.stream().noneMatch(match -> isSameEntry(match, statement.operator(), entry))) {
-                index.addRange(bundle, entryIndex, range, entry.spendId(), operatorMask);
+            if (!index.containsStatementEntry(statement, entry)) {
+                index.addStatementEntry(bundle, statement, entryIndex, operatorMask);
                 indexed.set(entryIndex);
-                matches.removeIf(match -> match.sameSpend() || match.bundle().isStatement());
-                votes.addAll(matches);
+                votes.addAll(index.findDeniedVotes(statement, entry, operatorMask));
             }
         }
         logBundle(bundle, indexed);
         return votes;
-    }
-
-    private boolean isSameEntry(VoteIndex.Match match, PublicKey operator, Statement.Entry entry) {
-        if (!match.sameSpend() || !match.bundle().isStatement()) {
-            return false;
-        }
-        Statement stored = Statement.CODEC.decode(networkId, match.bundle().encoded());
-        return stored.operator().equals(operator)
-                && stored.entries().get(match.spendIndex()).equals(entry);
     }
 
     /** Returns at most one piece of evidence for each statement. */

@@ -1,6 +1,7 @@
 package org.signonce.watchtower;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.IntervalForest;
 
@@ -29,6 +31,7 @@ final class VoteIndex {
     private static final int FINGERPRINT = 1;
     private static final int LOCATION = 2;
     private static final int BUNDLE_OVERHEAD_BYTES = 64;
+    private static final int STATEMENT_ENTRY_BYTES = 24;
 
     /**
      * A stored bundle of votes, or one statement. {@code verified} means that all of its signatures are valid.
@@ -58,6 +61,10 @@ final class VoteIndex {
         final ReportSource source;
         final IntervalForest ranges;
         final long firstTick;
+
+        /** For the fingerprint of each statement's entry, the index of its bundle. */
+        final Long2IntOpenHashMap bundleIndexesByStatementEntry = new Long2IntOpenHashMap(0);
+
         /** The first {@code releasedCount} are null. */
         final List<@Nullable Bundle> bundles = new ArrayList<>();
 
@@ -108,12 +115,33 @@ final class VoteIndex {
     /** Adds an entry for each input of the spend at {@code spendIndex}. A bundle's spends are added consecutively. */
     void add(Bundle bundle, int spendIndex, Spend spend, long voterMask) {
         for (Input input : spend.inputs()) {
-            addRange(bundle, spendIndex, input, spend.id(), voterMask);
+            addRange(bundle, spendIndex, computeFingerprint(input.lockId()), input, spend.id(), voterMask);
         }
     }
 
-    /** Like {@link #add}, for one input or one entry of a statement. */
-    void addRange(Bundle bundle, int spendIndex, Input range, Hash spendId, long voterMask) {
+    /** Like {@link #add}, for one entry of a statement. A lock's statements have their own key, so that no statement visits the others. */
+    void addStatementEntry(Bundle bundle, Statement statement, int entryIndex, long operatorMask) {
+        Statement.Entry entry = statement.entries().get(entryIndex);
+        Input range = getRange(statement, entry);
+        Generation generation =
+                addRange(bundle, entryIndex, ~computeFingerprint(range.lockId()), range, entry.spendId(), operatorMask);
+        generation.bundleIndexesByStatementEntry.put(
+                computeFingerprint(statement, entry), generation.bundles.size() - 1);
+        generation.charge(STATEMENT_ENTRY_BYTES);
+    }
+
+    /** Returns whether a stored statement of the same operator and lock has {@code entry}. */
+    boolean containsStatementEntry(Statement statement, Statement.Entry entry) {
+        long fingerprint = computeFingerprint(statement, entry);
+        for (Generation generation : generations) {
+            if (generation.bundleIndexesByStatementEntry.getOrDefault(fingerprint, -1) >= generation.releasedCount) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Generation addRange(Bundle bundle, int spendIndex, long key, Input range, Hash spendId, long voterMask) {
         Generation generation = getOpenGeneration(bundle.source());
         generation.lastTick = currentTick;
         List<@Nullable Bundle> bundles = generation.bundles;
@@ -122,38 +150,54 @@ final class VoteIndex {
             generation.charge(bundle.encoded().length + BUNDLE_OVERHEAD_BYTES);
         }
         generation.charge(IntervalForest.NODE_BYTES);
-        int node = generation.ranges.insert(computeFingerprint(range.lockId()), range.offset(), range.end());
+        int node = generation.ranges.insert(key, range.offset(), range.end());
         generation.ranges.set(node, VOTERS, voterMask);
         generation.ranges.set(node, FINGERPRINT, computeFingerprint(spendId));
         generation.ranges.set(node, LOCATION, (bundles.size() - 1L) << 32 | spendIndex);
+        return generation;
     }
 
-    /** Returns each overlapping entry once per shared input. */
+    /** Returns each overlapping vote and entry of a statement, once per shared input. */
     List<Match> findMatches(Spend spend, long voterMask) {
         List<Match> matches = new ArrayList<>();
         for (Input input : spend.inputs()) {
-            collectMatches(input, spend.id(), voterMask, matches);
+            long key = computeFingerprint(input.lockId());
+            for (Generation generation : generations) {
+                collectMatches(generation, key, input, spend.id(), voterMask, matches);
+                if (!generation.bundleIndexesByStatementEntry.isEmpty()) {
+                    collectMatches(generation, ~key, input, spend.id(), voterMask, matches);
+                }
+            }
         }
         return matches;
     }
 
-    /** Adds the entries that overlap {@code range} to {@code matches}. */
-    void collectMatches(Input range, Hash spendId, long voterMask, List<Match> matches) {
+    /** Returns the votes that overlap {@code entry} of {@code statement}, for other spends than the one that it names. */
+    List<Match> findDeniedVotes(Statement statement, Statement.Entry entry, long operatorMask) {
+        List<Match> matches = new ArrayList<>();
+        Input range = getRange(statement, entry);
         long key = computeFingerprint(range.lockId());
         for (Generation generation : generations) {
-            IntervalForest ranges = generation.ranges;
-            ranges.forEachOverlap(key, range.offset(), range.end(), node -> {
-                long location = ranges.get(node, LOCATION);
-                Bundle bundle = generation.bundles.get((int) (location >>> 32));
-                if (bundle != null && (ranges.get(node, VOTERS) & voterMask) != 0) {
-                    matches.add(new Match(
-                            bundle,
-                            (int) location,
-                            ranges.get(node, FINGERPRINT) == computeFingerprint(spendId),
-                            ranges.get(node, VOTERS)));
-                }
-            });
+            collectMatches(generation, key, range, entry.spendId(), operatorMask, matches);
         }
+        matches.removeIf(Match::sameSpend);
+        return matches;
+    }
+
+    private void collectMatches(
+            Generation generation, long key, Input range, Hash spendId, long voterMask, List<Match> matches) {
+        IntervalForest ranges = generation.ranges;
+        ranges.forEachOverlap(key, range.offset(), range.end(), node -> {
+            long location = ranges.get(node, LOCATION);
+            Bundle bundle = generation.bundles.get((int) (location >>> 32));
+            if (bundle != null && (ranges.get(node, VOTERS) & voterMask) != 0) {
+                matches.add(new Match(
+                        bundle,
+                        (int) location,
+                        ranges.get(node, FINGERPRINT) == computeFingerprint(spendId),
+                        ranges.get(node, VOTERS)));
+            }
+        });
     }
 
     /** Closes the generations that are full or old, and drops those that may leave, oldest first. */
@@ -212,8 +256,24 @@ final class VoteIndex {
                 .sum();
     }
 
+    private static Input getRange(Statement statement, Statement.Entry entry) {
+        return new Input(statement.range().lockId(), entry.start(), entry.end() - entry.start());
+    }
+
+    private long computeFingerprint(Statement statement, Statement.Entry entry) {
+        long state = mixHash(
+                computeFingerprint(statement.operator().point()),
+                statement.range().lockId());
+        state = HashCommon.murmurHash3(HashCommon.murmurHash3(state ^ entry.start()) ^ entry.end());
+        return mixHash(state, entry.spendId());
+    }
+
     private long computeFingerprint(Hash hash) {
-        long state = HashCommon.murmurHash3(salt ^ hash.word0());
+        return mixHash(salt, hash);
+    }
+
+    private static long mixHash(long seed, Hash hash) {
+        long state = HashCommon.murmurHash3(seed ^ hash.word0());
         state = HashCommon.murmurHash3(state ^ hash.word1());
         state = HashCommon.murmurHash3(state ^ hash.word2());
         return HashCommon.murmurHash3(state ^ hash.word3());

@@ -179,6 +179,29 @@ class WatchtowerNodeTest {
     }
 
     @Test
+    void repeatedStatementIsNotVerifiedAgainUnlessItsFirstCopyWasForged() {
+        Statement denial = signStatement(0, Statement.RELEASED);
+        Statement other = signStatement(1, Statement.RELEASED);
+        reportFrom(gateway, certify(0, 100, 0));
+        reportStatements(
+                gateway,
+                new Statement(
+                        network.networkId, denial.operator(), denial.range(), denial.entries(), other.signature()));
+
+        for (int repetition = 0; repetition < 5; repetition++) {
+            reportStatements(gateway, denial, other);
+        }
+
+        assertThat(listConvicted()).containsExactlyElementsOf(listOperators(0, 1));
+        assertThat(getMachine(0)
+                        .getEnvironment()
+                        .getMetrics()
+                        .getCounter("signonce_watchtower_verified_statements_total", "")
+                        .getValue())
+                .isEqualTo(3);
+    }
+
+    @Test
     void forgedVotesConvictNobody() {
         reportFrom(gateway, certify(0, 100, 0, 1, 2));
         reportFrom(gateway, forge(network.createPayment(owner, lock, 0, 100), 0));
