@@ -189,3 +189,8 @@ The stages' medians were 21 ms for the batch, 83 for the quorum, 9 for the payme
 - **The margin is small on these hosts.** A calm tap takes 105 ms, so a machine at half speed brings its taps near the deadline. Of 105 ms, 49 are the quorum and 18 the outbox, in sequence.
 - **Generators share a machine's stalls** among 1,000 terminals, and need more headroom than the 1,000 cores leave them.
 - The loss of a site, ten minutes at the peak, and twice the peak have not been run.
+
+## One lane with machine faults and a lost site
+
+The questions, for the smallest fleet again: how long does a withheld machine leave a ready thread waiting, which bounds any design? Do six small generators
+fare better than three large ones? And what happens to a lane when a site's servers pause for 60 s? Round trips and separate hosts decide all three.

@@ -2,20 +2,38 @@
 """Usage: sample-machine.py [METRICS_URL] > samples.jsonl
 
 Prints this machine's cumulative counters every 5 s: processor time by state, network and disk use, the run time and the
-run queue time of each group of Java threads, the processor time of other programs, and the node's metrics.
-summarize-machines.py reads the output.
+run queue time of each group of Java threads, the processor time of other programs, the node's metrics, and
+how late a sleeping thread woke up. summarize-machines.py reads the output.
 """
 import collections
 import json
 import pathlib
 import re
+import subprocess
 import sys
+import threading
 import time
 import urllib.request
 
 INTERVAL_SECONDS = 5
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 PROC = pathlib.Path("/proc")
+# Runs in its own process, because this one holds the interpreter lock while it samples. Prints each delay of 2 ms or more.
+WAKE_UP_PROBE = """
+import time
+while True:
+    start = time.monotonic()
+    time.sleep(0.01)
+    delay_millis = int((time.monotonic() - start) * 1000) - 10
+    if delay_millis >= 2:
+        print(delay_millis, flush=True)
+"""
+wake_up_delays_millis: collections.deque[int] = collections.deque()
+
+
+def record_wake_up_delays() -> None:
+    for line in subprocess.Popen([sys.executable, "-c", WAKE_UP_PROBE], stdout=subprocess.PIPE).stdout:
+        wake_up_delays_millis.append(int(line))
 
 
 def read_processes() -> dict:
@@ -56,10 +74,12 @@ def read_sample() -> dict:
         "sent_bytes": {fields[0]: int(fields[9]) for fields in interfaces},
         "disk_busy_millis": max(int(fields[12]) for fields in disks),
         "metrics": read_metrics(sys.argv[1]) if len(sys.argv) > 1 else {},
+        "wake_up_delays_millis": [wake_up_delays_millis.popleft() for _ in range(len(wake_up_delays_millis))],
         **read_processes(),
     }
 
 
+threading.Thread(target=record_wake_up_delays, daemon=True).start()
 while True:
     time.sleep(INTERVAL_SECONDS - time.time() % INTERVAL_SECONDS)
     print(json.dumps(read_sample(), separators=(",", ":")), flush=True)
