@@ -194,3 +194,32 @@ The stages' medians were 21 ms for the batch, 83 for the quorum, 9 for the payme
 
 The questions, for the smallest fleet again: how long does a withheld machine leave a ready thread waiting, which bounds any design? Do six small generators
 fare better than three large ones? And what happens to a lane when a site's servers pause for 60 s? Round trips and separate hosts decide all three.
+
+### Result (f007e6aa)
+
+The lane had 20,050/s, three gateways with 6 cores and six generators with 3. It was stopped in the drain, so **its history was not checked**.
+
+| Seconds | Event | Success in each 10 s | p50, ms |
+|---|---|---|---|
+| 0 to 30 | None | 0.992 to 0.9999 | 84 to 101 |
+| 40 to 45 | A gateway paused | 0.50 | 131 |
+| 60 to 72 | The ledger's mirror lost power | 0.95 | 110 to 121 |
+| 105 to 154 | A gateway lost power, restarted after 5 s and warmed up | **0.17 to 0.36** | 187 to 235 |
+| 170 to 230 | One site's servers paused, the ledger's primary among them | **0.21, falling to 0.001** | 252 to 276 |
+
+**A lane cannot lose a gateway, because of packets.** I had counted the tunnels' cost in bytes. But a generator's tunnel took 25% of a core for 3,300 taps a second and 2 MB/s, and a guarantor's 6% for 20,000 votes and 7 MB/s.
+A tap is four TCP packets, since both acknowledgements travel alone, and a packet costs about 15 µs in the one tunnel thread. A gateway's tunnel was 58 to 71% busy at 6,700 taps a second. With a peer lost it was 87 to 94% busy and dropped
+133,000 packets, while the event loop was 45% busy. Each survivor then received 10,000 taps but 12,000 to 22,000 payment requests a second, and refused 8,000 to 21,000. Votes and outbox copies wait in the same queue.
+So a refusal is not cheap, and the limit of 18 gateways is about 200,000 requests a second, not bytes.
+
+**A withheld machine is slow, but does not stop.** A thread that sleeps for 10 ms woke up late for these shares of the time, in percent:
+
+| Withheld by the host | Samples of 5 s | 2 ms or more | 10 ms | 20 ms | 50 ms | Longest, ms |
+|---|---|---|---|---|---|---|
+| Under 10% | 855 | 0.25 | 0.01 | 0 | 0 | 27 |
+| 20 to 30% | 115 | 4.6 | 0.85 | 0.17 | 0 | 43 |
+| 40 to 50% | 100 | 12.9 | 4.3 | 1.3 | 0.18 | 93 |
+| 50 to 60% | 20 | 20.2 | 9.9 | 4.6 | 1.0 | 112 |
+
+**The model of an HTTP terminal changed afterwards.** It had one connection to each of three gateways. With 8.6 taps a second, its taps overlap, so by estimate 45% crossed to another site, and it never returned to the nearest gateway after a failure.
+It now has a pool of connections and avoids a gateway for 5 s, and the integration guide says so. This changes a tenth of the load, not a server. HTTP terminals had 10.2% of the accepted taps in run 3, so the old model was no cause of its failures.

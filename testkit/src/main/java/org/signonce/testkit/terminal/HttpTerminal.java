@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.TapThrottle;
@@ -30,17 +32,19 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.config.Json;
 
 /**
- * A terminal that follows "What a terminal must do" in docs/integration-guide.md. It uses one gateway until that one does
- * not answer or is unavailable. One that ignores advice retries after a fixed short delay, without backoff or {@code Retry-After}, and never
+ * A terminal that follows "What a terminal must do" in docs/integration-guide.md. It prefers the nearest gateway, and avoids
+ * one that was unavailable or silent until a hedge. One that ignores advice retries after a fixed short delay, without backoff or {@code Retry-After}, and never
  * refuses a tap.
  */
 final class HttpTerminal implements SeparateTerminal {
     private static final Duration FIXED_RETRY_DELAY = Duration.ofMillis(10);
     private static final Duration HEDGE_DELAY = Duration.ofMillis(150);
+    private static final long AVOIDANCE_MILLIS = 5_000;
     private static final Duration INITIAL_BACKOFF = Duration.ofMillis(50);
     private static final Duration MAX_BACKOFF = Duration.ofSeconds(5);
     private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(1);
     private static final Duration REVERSAL_TIMEOUT = Duration.ofSeconds(5);
+    private static final int NO_GATEWAY = -1;
     private static final int MAX_REVERSAL_BATCH_SIZE = 64;
     private static final long MAX_TIMEOUT_MILLIS = 10_000;
     private static final Set<String> UNAVAILABLE_CODES =
@@ -52,26 +56,28 @@ final class HttpTerminal implements SeparateTerminal {
     private final TerminalListener listener;
     private final GatewayCredential credential;
     private final SharedLog log;
-    private final List<HttpLink> links;
+    private final List<HttpConnectionPool> pools;
     private final boolean ignoresAdvice;
     private final boolean followsAdmitPercent;
     private final ArrayDeque<Submission> reversals = new ArrayDeque<>(2);
     private final Backoff reversalBackoff;
     private final TapThrottle throttle;
-    private int preferredLinkIndex;
+    private final long[] avoidanceEndMillis;
 
-    /** The first of {@code links} is preferred until it fails. */
+    /** {@code pools} has one element for each gateway, in the order of preference. */
     HttpTerminal(
             TerminalContext context,
             GatewayCredential credential,
             SharedLog log,
-            List<HttpLink> links,
+            List<HttpConnectionPool> pools,
             boolean ignoresAdvice) {
         this.environment = context.environment();
         this.listener = context.listener();
         this.credential = credential;
         this.log = log;
-        this.links = links;
+        this.pools = pools;
+        this.avoidanceEndMillis = new long[pools.size()];
+        Arrays.fill(avoidanceEndMillis, Long.MIN_VALUE);
         this.ignoresAdvice = ignoresAdvice;
         this.followsAdmitPercent = !ignoresAdvice && context.traffic().terminalThrottle();
         this.throttle = new TapThrottle(environment);
@@ -105,12 +111,12 @@ final class HttpTerminal implements SeparateTerminal {
 
     @Override
     public void closeConnections() {
-        links.forEach(HttpLink::close);
+        pools.forEach(HttpConnectionPool::closeConnections);
     }
 
     @Override
     public int countConnections() {
-        return (int) links.stream().filter(HttpLink::isConnected).count();
+        return pools.stream().mapToInt(HttpConnectionPool::countConnections).sum();
     }
 
     @Override
@@ -118,22 +124,36 @@ final class HttpTerminal implements SeparateTerminal {
         return reversals.size();
     }
 
-    /** Uses the first idle link from the preferred one on. If all are busy, the request gets no response. */
-    private void post(String path, String json, Duration timeout, Consumer<HttpLink.Response> callback) {
-        for (int offset = 0; offset < links.size(); offset++) {
-            int linkIndex = (preferredLinkIndex + offset) % links.size();
-            if (!links.get(linkIndex).isBusy()) {
-                links.get(linkIndex).setFollowedPercent(throttle.getAdmitPercent());
-                links.get(linkIndex).post(path, json, timeout, response -> {
-                    if (isGatewayUnavailable(response) && linkIndex == preferredLinkIndex) {
-                        preferredLinkIndex = (linkIndex + 1) % links.size();
-                    }
-                    callback.accept(response);
-                });
-                return;
+    /** Returns the first gateway that is not avoided, or else the one whose avoidance ends first. */
+    private int selectGatewayIndex(int excludedIndex) {
+        long nowMillis = environment.getMonotonicMillis();
+        return IntStream.range(0, pools.size())
+                .filter(index -> index != excludedIndex)
+                .boxed()
+                .min(Comparator.comparingLong(index -> Math.max(nowMillis, avoidanceEndMillis[index])))
+                .orElse(excludedIndex);
+    }
+
+    private void avoidGateway(int gatewayIndex) {
+        avoidanceEndMillis[gatewayIndex] = environment.getMonotonicMillis() + AVOIDANCE_MILLIS;
+    }
+
+    /** If all connections to the gateway are busy, the request gets no response. */
+    private void post(
+            int gatewayIndex, String path, String json, Duration timeout, Consumer<HttpLink.Response> callback) {
+        Consumer<HttpLink.Response> handler = response -> {
+            if (isGatewayUnavailable(response)) {
+                avoidGateway(gatewayIndex);
             }
+            callback.accept(response);
+        };
+        HttpLink link = pools.get(gatewayIndex).findIdleLink();
+        if (link == null) {
+            environment.execute(() -> handler.accept(HttpLink.Response.NONE));
+        } else {
+            link.setFollowedPercent(throttle.getAdmitPercent());
+            link.post(path, json, timeout, handler);
         }
-        environment.execute(() -> callback.accept(HttpLink.Response.NONE));
     }
 
     /** One request at a time carries the oldest reversals. */
@@ -144,6 +164,7 @@ final class HttpTerminal implements SeparateTerminal {
                 batch.stream().map(submission -> submission.formatBody("")).collect(Collectors.joining(","));
         boolean isSingle = batch.size() == 1;
         post(
+                selectGatewayIndex(NO_GATEWAY),
                 isSingle ? "/v1/reversals" : "/v1/reversal-batches",
                 isSingle ? items : "{\"reversals\":[" + items + "]}",
                 REVERSAL_TIMEOUT,
@@ -225,6 +246,9 @@ final class HttpTerminal implements SeparateTerminal {
         private final long submitNanos = environment.getMonotonicNanos();
         private long sendNanos;
         private int requestCount;
+        /** The gateway that has not answered the latest request yet. */
+        private int silentGatewayIndex = NO_GATEWAY;
+
         private boolean isLogged;
         private boolean isDecided;
 
@@ -270,11 +294,25 @@ final class HttpTerminal implements SeparateTerminal {
                 return;
             }
             scheduleRetry(requestCount++ == 0 ? Collections.min(List.of(HEDGE_DELAY, silenceTimeout)) : silenceTimeout);
+            if (silentGatewayIndex != NO_GATEWAY) {
+                avoidGateway(silentGatewayIndex);
+            }
+            int gatewayIndex = selectGatewayIndex(silentGatewayIndex);
+            silentGatewayIndex = gatewayIndex;
             post(
+                    gatewayIndex,
                     "/v1/payments",
                     formatBody(",\"amount\":" + invoice.amount() + ",\"timeout_millis\":" + timeoutMillis),
                     RESPONSE_MARGIN.plusMillis(timeoutMillis),
-                    this::handleResponse);
+                    response -> {
+                        if (silentGatewayIndex == gatewayIndex) {
+                            silentGatewayIndex = NO_GATEWAY;
+                        }
+                        if (!isDecided && response.status() == 200) {
+                            avoidanceEndMillis[gatewayIndex] = Long.MIN_VALUE;
+                        }
+                        handleResponse(response);
+                    });
         }
 
         private void handleResponse(HttpLink.Response response) {
@@ -313,7 +351,7 @@ final class HttpTerminal implements SeparateTerminal {
                     return;
                 }
             }
-            boolean hasUntriedGateway = isGatewayUnavailable(response) && requestCount < links.size();
+            boolean hasUntriedGateway = isGatewayUnavailable(response) && requestCount < pools.size();
             scheduleRetry(hasUntriedGateway ? Duration.ZERO : getRetryDelay(backoff, response));
         }
 

@@ -53,10 +53,11 @@ public final class SeparateTerminalPool implements TerminalPool {
             GatewayCredential credential =
                     run.getMerchants().issueTerminalCredential(merchantIndexes[index], terminalId);
             if (spec.usesHttp(terminalId)) {
-                List<HttpLink> links = drawGatewayGroup(gateways, site, workerSite, random).stream()
-                        .<HttpLink>map(gateway -> new NettyHttpLink(site, tlsContext, gateway, credential.toApiKey()))
+                List<HttpConnectionPool> pools = drawGatewayGroup(gateways, site, workerSite, random).stream()
+                        .map(gateway -> new HttpConnectionPool(
+                                () -> new NettyHttpLink(site, tlsContext, gateway, credential.toApiKey())))
                         .toList();
-                terminals.add(new HttpTerminal(site, credential, log, links, spec.ignoresAdvice(terminalId)));
+                terminals.add(new HttpTerminal(site, credential, log, pools, spec.ignoresAdvice(terminalId)));
             } else {
                 terminals.add(new SdkTerminal(site, credential, log));
             }

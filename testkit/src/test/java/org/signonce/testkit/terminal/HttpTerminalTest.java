@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,9 @@ class HttpTerminalTest {
     private record Request(ScriptedLink link, String path, JsonNode body, Consumer<HttpLink.Response> callback) {}
 
     private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
-    private final List<HttpLink> links = List.of(new ScriptedLink(), new ScriptedLink(), new ScriptedLink());
+    private final List<HttpConnectionPool> pools = IntStream.range(0, 3)
+            .mapToObj(index -> new HttpConnectionPool(() -> new ScriptedLink(index)))
+            .toList();
     private TerminalFixture fixture;
 
     @BeforeEach
@@ -48,7 +51,7 @@ class HttpTerminalTest {
         Request second = respondToNext(OK);
 
         assertThat(takeNext(fixture.results).isAccepted()).isTrue();
-        assertThat(second.link()).isNotSameAs(first.link());
+        assertThat(second.link().gatewayIndex).isNotEqualTo(first.link().gatewayIndex);
         assertThat(second.body().get("payment")).isEqualTo(first.body().get("payment"));
     }
 
@@ -61,7 +64,21 @@ class HttpTerminalTest {
         respondToNext(OK);
 
         assertThat(takeNext(fixture.results).isAccepted()).isTrue();
-        assertThat(unavailable.link()).isNotSameAs(silent.link());
+        assertThat(unavailable.link().gatewayIndex).isNotEqualTo(silent.link().gatewayIndex);
+    }
+
+    @Test
+    void sendsOverlappingTapsToTheNearestGateway() throws InterruptedException {
+        fixture.thread.runOnLoop(() -> {
+            var terminal = new HttpTerminal(fixture.context, fixture.credential, fixture.log, pools, false);
+            for (int count = 0; count < 4; count++) {
+                fixture.submitTap(terminal, LONG_TIMEOUT);
+            }
+        });
+
+        for (int count = 0; count < 4; count++) {
+            assertThat(takeNext(requests).link().gatewayIndex).isZero();
+        }
     }
 
     @Test
@@ -107,7 +124,7 @@ class HttpTerminalTest {
 
     private Runnable submitTap(boolean ignoresAdvice, Duration timeout) {
         return fixture.thread.callOnLoop(() -> fixture.submitTap(
-                new HttpTerminal(fixture.context, fixture.credential, fixture.log, links, ignoresAdvice), timeout));
+                new HttpTerminal(fixture.context, fixture.credential, fixture.log, pools, ignoresAdvice), timeout));
     }
 
     private Request respondToNext(HttpLink.Response response) throws InterruptedException {
@@ -125,7 +142,12 @@ class HttpTerminalTest {
     }
 
     private final class ScriptedLink implements HttpLink {
+        final int gatewayIndex;
         boolean isBusy;
+
+        ScriptedLink(int gatewayIndex) {
+            this.gatewayIndex = gatewayIndex;
+        }
 
         @Override
         public boolean isBusy() {
