@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Usage: sample-machine.py [METRICS_URL] > samples.jsonl
 
-Prints this machine's cumulative counters every 5 s: processor time by state, network and disk use, the run time and the
+Prints this machine's cumulative counters every 5 s: processor time by state, bytes sent, packets received, sent and dropped, disk use, the run time and the
 run queue time of each group of Java threads, the processor time of other programs, the node's metrics, and
 how late a sleeping thread woke up. summarize-machines.py reads the output.
 """
@@ -72,6 +72,7 @@ def read_sample() -> dict:
         "time": time.time(),
         "cpu": dict(zip(CPU_STATES, map(int, (PROC / "stat").read_text().split()[1:]))),
         "sent_bytes": {fields[0]: int(fields[9]) for fields in interfaces},
+        "packets": {fields[0]: [int(fields[index]) for index in (2, 10, 12)] for fields in interfaces},
         "disk_busy_millis": max(int(fields[12]) for fields in disks),
         "metrics": read_metrics(sys.argv[1]) if len(sys.argv) > 1 else {},
         "wake_up_delays_millis": [wake_up_delays_millis.popleft() for _ in range(len(wake_up_delays_millis))],
