@@ -7,13 +7,17 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.Certificate;
@@ -50,7 +54,10 @@ class SettlementFeedTest {
     private final PublicKey member = ledger.keys.committee.operators().getLast();
     private final long[] cursors = new long[ledger.directory.ledgerPartitions().size()];
 
-    /** The model is the set of consumed coins of each lock. Some spends settle late, out of order, twice or never. */
+    /**
+     * The model is the set of consumed coins of each lock. Some spends settle late, out of order, twice or never. A leaf that lay above a
+     * gap may be named once that has closed.
+     */
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
     void namesExactlyTheSubmittedLeavesWhoseLocksAreSpentUpToThem(long seed) {
@@ -65,6 +72,9 @@ class SettlementFeedTest {
         Map<Hash, Long> nextOffsets = new HashMap<>();
         Map<Hash, BitSet> consumedCoins = new HashMap<>();
         List<List<Certificate>> trees = new ArrayList<>();
+        Set<Certificate> deferred = new HashSet<>();
+        Predicate<Certificate> isGapless = certificate -> certificate.spend().inputs().stream()
+                .allMatch(input -> consumedCoins.get(input.lockId()).nextClearBit(0) >= input.end());
         for (int round = 0; round < 12; round++) {
             List<SignedSpend> spends = new ArrayList<>();
             for (int count = 1 + random.nextInt(round % 2 == 0 ? 4 : 70); count > 0; count--) {
@@ -93,22 +103,44 @@ class SettlementFeedTest {
                         .forEach(input -> consumedCoins
                                 .computeIfAbsent(input.lockId(), _ -> new BitSet())
                                 .set((int) input.offset(), (int) input.end()));
-                BitSet expectedLeaves = new BitSet();
-                submitted.forEach(certificate -> expectedLeaves.set(
-                        tree.indexOf(certificate),
-                        certificate.spend().inputs().stream()
-                                .allMatch(input ->
-                                        consumedCoins.get(input.lockId()).nextClearBit(0) >= input.end())));
-
                 ledger.simulation.runFor(FEED_DELAY);
-                BitSet namedLeaves = new BitSet();
+                Set<Certificate> named = new HashSet<>();
                 for (TreeReceipt receipt : readReceipts()) {
-                    assertThat(receipt.treeId()).isEqualTo(getTreeId(tree));
-                    namedLeaves.or(receipt.listLeaves(tree.size()));
+                    List<Certificate> namedTree = trees.stream()
+                            .filter(candidate -> getTreeId(candidate).equals(receipt.treeId()))
+                            .findFirst()
+                            .orElseThrow();
+                    receipt.listLeaves(namedTree.size()).stream()
+                            .mapToObj(namedTree::get)
+                            .forEach(named::add);
                 }
-                assertThat(namedLeaves).isEqualTo(expectedLeaves);
+
+                List<Certificate> expected =
+                        submitted.stream().filter(isGapless).toList();
+                assertThat(named.containsAll(expected)).isTrue();
+                expected.forEach(named::remove);
+                assertThat(named).allMatch(isGapless.and(deferred::contains));
+                submitted.stream().filter(isGapless.negate()).forEach(deferred::add);
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "50, true", "60, false"})
+    void namesALeafAboveAGapIfThatClosesWithinAMinute(int gapSeconds, boolean isNamed) {
+        OwnedLock lock = ledger.fundLock(5000);
+        List<Certificate> retry = certifyTogether(List.of(ledger.createSpend(lock, 10, 10, merchant)));
+        submitBundles(retry, /* isCompact= */ true);
+        ledger.simulation.runFor(Duration.ofSeconds(gapSeconds));
+        assertThat(readReceipts()).isEmpty();
+
+        ledger.submit(ledger.certify(ledger.createSpend(lock, 0, 10, merchant)));
+        ledger.simulation.runFor(Duration.ofSeconds(8));
+
+        assertThat(readReceipts())
+                .filteredOn(receipt -> receipt.treeId().equals(getTreeId(retry))
+                        && receipt.listLeaves(1).get(0))
+                .hasSize(isNamed ? 1 : 0);
     }
 
     @Test

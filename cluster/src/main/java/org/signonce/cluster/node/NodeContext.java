@@ -88,9 +88,11 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         EnvironmentBuilder builder = ProductionEnvironment.builder(name, directory)
                 .setIdentity(identity)
                 .openDataDirectory(getDataDirectory());
-        return config.role() == Role.GATEWAY
-                ? builder.setIoThreadCount(GATEWAY_IO_THREADS).setPeerThreadCount(computePeerThreadCount())
-                : builder;
+        return switch (config.role()) {
+            case GATEWAY -> builder.setIoThreadCount(GATEWAY_IO_THREADS).setPeerThreadCount(computePeerThreadCount());
+            case LEDGER -> builder.setPeerThreadCount(Math.min(1, computePeerThreadCount()));
+            case GUARANTOR, WATCHTOWER -> builder;
+        };
     }
 
     private int computePeerThreadCount() {

@@ -20,8 +20,8 @@ final class UnsettledTrees {
     /** Covers an outage of the ledger and the backlog after it. */
     static final long MAX_AGE_MILLIS = 1_800_000;
 
-    /** Other partitions and later bundles may name further leaves this long after the first receipt. The rest have failed. */
-    static final long MAX_PARTLY_SETTLED_MILLIS = 15_000;
+    /** A later receipt may name further leaves for this long, such as those above a gap. The rest have failed. */
+    static final long MAX_PARTLY_SETTLED_MILLIS = 60_000;
 
     /** The map's entry, its key and the object headers. */
     private static final int TREE_OVERHEAD_BYTES = 160;

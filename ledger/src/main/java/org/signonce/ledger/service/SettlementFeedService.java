@@ -3,10 +3,7 @@ package org.signonce.ledger.service;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.signonce.ledger.history.DataNotLoaded;
@@ -14,17 +11,13 @@ import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
-import org.signonce.protocol.KeyRange;
-import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.api.ledger.ClosedLock;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.SettlementFeedMethods;
 import org.signonce.protocol.api.ledger.SettlementFeedPage;
 import org.signonce.protocol.api.ledger.SettlementFeedQuery;
-import org.signonce.protocol.api.ledger.TreeReceipt;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -49,6 +42,7 @@ public final class SettlementFeedService {
     private final QueryScheduler scheduler;
     private final HistoryLoader loader;
     private final SettlementFeed feed;
+    private final ReceiptPublisher receipts;
     private final ArrayDeque<Closure> pendingClosures = new ArrayDeque<>();
 
     public SettlementFeedService(Environment environment, Partition partition) {
@@ -57,6 +51,7 @@ public final class SettlementFeedService {
         scheduler = partition.createQueryScheduler();
         loader = partition.createLoader(scheduler);
         feed = new SettlementFeed(environment.getRandom().nextLong(1, Long.MAX_VALUE / 2));
+        receipts = new ReceiptPublisher(environment, partition, feed);
     }
 
     public void register() {
@@ -73,22 +68,16 @@ public final class SettlementFeedService {
 
     /** Adds the receipts for {@code certificates}, which have just been applied, once their effects are committed. */
     void addCertificates(List<Certificate> certificates, List<Decision> decisions) {
-        Map<VoteTree, SettledLeaves> leavesByTree = new LinkedHashMap<>();
+        List<Certificate> gapless = new ArrayList<>(certificates.size());
+        List<Certificate> aboveGaps = new ArrayList<>();
         for (int index = 0; index < certificates.size(); index++) {
-            Spend spend = certificates.get(index).spend();
-            if (!decisions.get(index).outcome().isRefusal() && checkInputs(spend)) {
-                certificates
-                        .get(index)
-                        .forEachLeaf((tree, leafIndex) -> leavesByTree
-                                .computeIfAbsent(tree, _ -> new SettledLeaves(spend.partitionKey()))
-                                .addLeaf(leafIndex, spend.partitionKey()));
+            Certificate certificate = certificates.get(index);
+            if (!decisions.get(index).outcome().isRefusal()) {
+                (checkInputs(certificate.spend()) ? gapless : aboveGaps).add(certificate);
             }
         }
-        leavesByTree.forEach((tree, leaves) -> {
-            TreeReceipt receipt = TreeReceipt.of(tree, leaves.indexes);
-            var keys = new KeyRange(leaves.minKey, leaves.maxKey + 1);
-            partition.getLog().awaitCommitted(() -> feed.addReceipt(environment.getMonotonicMillis(), keys, receipt));
-        });
+        receipts.publishReceipts(gapless);
+        receipts.deferReceipts(aboveGaps);
     }
 
     /** Queues the closed locks of {@code spend}, and returns whether its locks are spent from 0 to the end of its inputs. */
@@ -146,25 +135,5 @@ public final class SettlementFeedService {
                 .map(Committee::id)
                 .collect(Collectors.toSet());
         return feed.readPage(environment.getMonotonicMillis(), committeeIds, query.keys(), query.cursor());
-    }
-
-    /** Holds only leaves of the first one's committee, because only that committee's operators may read the receipt. */
-    private static final class SettledLeaves {
-        final BitSet indexes = new BitSet();
-        long minKey;
-        long maxKey;
-
-        SettledLeaves(long firstKey) {
-            minKey = firstKey;
-            maxKey = firstKey;
-        }
-
-        void addLeaf(int leafIndex, long partitionKey) {
-            if (PartitionKey.getCommitteeId(partitionKey) == PartitionKey.getCommitteeId(minKey)) {
-                indexes.set(leafIndex);
-                minKey = Math.min(minKey, partitionKey);
-                maxKey = Math.max(maxKey, partitionKey);
-            }
-        }
     }
 }
