@@ -52,8 +52,14 @@ public final class ConflictService {
     public void register() {
         serveQuery(
                 OverlapMethods.FIND_OVERLAPS,
-                ranges ->
-                        OverlapMethods.listOverlapped(DataNotLoaded.mapEach(ranges, partition.getView()::isOverlapped)),
+                ranges -> {
+                    partition
+                            .getView()
+                            .prefetchLocks(
+                                    ranges.stream().map(range -> range.input().lockId()));
+                    return OverlapMethods.listOverlapped(
+                            DataNotLoaded.mapEach(ranges, partition.getView()::isOverlapped));
+                },
                 (overlapped, responder) -> responder.respond(overlapped));
         serveQuery(LedgerMethods.FIND_CONFLICTS, this::findConflicts, this::sendCertificates);
     }

@@ -294,6 +294,10 @@ public final class QueryService {
     }
 
     private <R> CallResult<List<R>> querySpends(List<Spend> spends, BiFunction<PartitionView, Spend, R> query) {
+        partition
+                .getView()
+                .prefetchLocks(
+                        spends.stream().map(spend -> spend.inputs().getFirst().lockId()));
         return answerIfLocal(
                 spends.stream().mapToInt(getRouting()::getSpendPartition),
                 () -> DataNotLoaded.mapEach(spends, spend -> query.apply(partition.getView(), spend)));

@@ -98,6 +98,7 @@ public final class LockQueries {
     /** Looks up {@code lockIds}, and returns the task that signs their proofs. Any thread may run it. */
     public Supplier<List<Optional<ProvenLock>>> prepareProofs(List<Hash> lockIds) {
         NetworkId networkId = setup.routing().directory().parameters().networkId();
+        locks.prefetchLocks(lockIds.stream());
         List<Optional<ProvableLock>> provableLocks = DataNotLoaded.mapEach(lockIds, this::findProvableLock);
         return () -> provableLocks.stream()
                 .map(found -> found.map(provable -> new ProvenLock(

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.LongTable;
@@ -169,6 +170,11 @@ final class LockTable {
         definitions.prefetchRows(rows);
         states.prefetchRows(rows);
         return rows;
+    }
+
+    /** Saves a series of lookups of {@code lockIds} most of its time, which is cache misses. */
+    void prefetchLocks(Stream<Hash> lockIds) {
+        prefetchRows(lockIds.mapToLong(Hash::word0).toArray());
     }
 
     private int getCommitteeId(int row) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
@@ -187,6 +188,11 @@ public final class PartitionView {
 
     public BondStatus getBond(PublicKey operator) {
         return data.bonds().getStatus(operator, data.registry().isConvicted(operator));
+    }
+
+    /** Loads the rows of {@code lockIds} into the CPU cache, for the queries that follow. */
+    public void prefetchLocks(Stream<Hash> lockIds) {
+        data.locks().prefetchLocks(lockIds);
     }
 
     public List<IntervalSet> listSpentRanges(List<LockReference> locks) {
