@@ -82,7 +82,7 @@ class QuerySchedulerTest {
             scheduler.continueQuery(() -> nowNanos += 5 * MILLISECOND);
         }
         for (int step = 0; step < 100; step++) {
-            long dueNanos = step * 7 * MILLISECOND;
+            long dueNanos = step * MILLISECOND * 7;
             addTask(
                     dueNanos,
                     () -> assertThat(nowNanos - dueNanos).isLessThan(QueryBudget.MAX_CREDIT_NANOS + 5 * MILLISECOND));
