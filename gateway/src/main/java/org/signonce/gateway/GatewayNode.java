@@ -17,6 +17,8 @@ import org.signonce.client.receiver.ReceiverOptions;
 import org.signonce.gateway.admission.AdmissionControl;
 import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.health.HealthReporter;
+import org.signonce.gateway.health.WeightTable;
 import org.signonce.gateway.lane.LaneRouter;
 import org.signonce.gateway.lane.PaymentForwarder;
 import org.signonce.gateway.lane.ReversalForwarder;
@@ -163,7 +165,9 @@ public final class GatewayNode implements Node {
                 environment, directory, certificateOutbox, receiver.getTimeBound(), usesCompactBundles);
         var transport = new MixedGroupTransport(environment.getNetwork(), membership, certificateOutbox, certificates);
         var fingerprints = new Fingerprints(secrets.deriveFingerprintSeed(networkId));
-        PaymentIdHomes homes = new PaymentIdHomes(environment, networkId, groups, fingerprints, paymentIds, transport);
+        var weights = new WeightTable(environment, groups.groups());
+        PaymentIdHomes homes = new PaymentIdHomes(
+                environment, networkId, groups, fingerprints, paymentIds, transport, weights::getPercent);
 
         MerchantRegistry merchants = new MerchantRegistry(
                 environment, directory, ledger, () -> secrets.reversalKey().getPublicKey());
@@ -218,7 +222,15 @@ public final class GatewayNode implements Node {
                 ledger,
                 reversalService,
                 homes.getDecider());
-        LaneRouter lanes = new LaneRouter(environment, directory, groups, homes);
+        LaneRouter lanes = new LaneRouter(environment, directory, groups, homes, weights);
+        var health = new HealthReporter(
+                environment,
+                groups,
+                weights,
+                homes,
+                () -> payments.isAdmitting() && environment.isWarm(),
+                admission::isCongested,
+                config.deadlineMillis());
         components = new Components(
                 receiver,
                 recovery,
@@ -232,11 +244,12 @@ public final class GatewayNode implements Node {
                 payments,
                 reversalService,
                 settlements,
-                new PaymentForwarder(environment, lanes, authorizer, payments),
+                new PaymentForwarder(environment, lanes, authorizer, payments, health),
                 new ReversalForwarder(environment, lanes, authorizer, settlements));
 
         groupState.start();
         homes.start();
+        health.start();
         transport.start(homes);
         ReversalAnnouncer.start(environment, peers, recentReversals);
         merchants.start();
@@ -267,7 +280,9 @@ public final class GatewayNode implements Node {
                         reversalService,
                         settlements,
                         releases,
-                        receiver.getTimeBound())
+                        receiver.getTimeBound(),
+                        homes,
+                        weights)
                 .registerMethods();
         environment
                 .getMetrics()

@@ -194,7 +194,8 @@ class LaneForwardingTest {
         assertThat(outcomes)
                 .hasSize(40)
                 .containsOnly(PaymentOutcome.ACCEPTED, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED));
-        assertThat(listForwardTargets()).containsExactly(3, 4, 5, 3, 3);
+        // The last gateway to refuse has the highest weight.
+        assertThat(listForwardTargets()).containsExactly(3, 4, 5, 5, 5);
         assertThat(listVoteSources()).containsExactly(3, 4, 5);
     }
 

@@ -76,6 +76,9 @@ final class ScriptedGuarantor {
     /** False for a guarantor of a release that cannot mark reversals. */
     boolean canMark = true;
 
+    /** False in long runs without conflicts, because the search for one takes quadratic time. */
+    boolean recordsSpends = true;
+
     private final NetworkId networkId;
     private final Environment environment;
     private final RoutingTable table;
@@ -124,7 +127,7 @@ final class ScriptedGuarantor {
         return recorded.stream().noneMatch(spend::conflictsWith)
                 && spend.inputs().stream().map(Input::lockId).noneMatch(closedLockIds::contains)
                 && statements.stream().noneMatch(statement -> statement.deniesSpend(spend))
-                && recorded.add(spend);
+                && (!recordsSpends || recorded.add(spend));
     }
 
     void startRelay(NetworkDirectory directory) {

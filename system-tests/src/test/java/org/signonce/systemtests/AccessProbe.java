@@ -211,6 +211,7 @@ final class AccessProbe implements AutoCloseable {
                 List.of(NamedReversal.ofCheckedSpend(new ReversalRequest(credential, payment), false)));
         callMethod(GatewayMethods.SUBMIT_PAYMENTS, requests);
         callMethod(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE, new AdvisedPayments(requests, 100));
+        callMethod(GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS, new AdvisedPayments(requests, 100));
         callMethod(GatewayMethods.REFUND_PAYMENTS, List.of(new RefundRequest(credential, spend, 1, 1)));
         callMethod(
                 GuarantorMethods.MARK_REVERSED,

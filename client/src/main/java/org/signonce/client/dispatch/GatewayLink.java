@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.signonce.client.gateway.GatewayClient;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
@@ -32,6 +33,12 @@ final class GatewayLink {
      */
     private static final long MAX_SILENCE_MILLIS = 4_000;
 
+    /** Every reply renews the weights, so an outdated one costs one payment a detour. */
+    private static final long WEIGHT_VALIDITY_MILLIS = 10_000;
+
+    /** A gateway that is reported silent for longer may restart, so it must answer a probe before it gets payments again. */
+    private static final long MAX_REPORTED_SILENCE_MILLIS = 1_000;
+
     /** From best to worst. */
     enum State {
         READY,
@@ -51,6 +58,9 @@ final class GatewayLink {
     private long lastAnswerMillis = Long.MIN_VALUE;
     private long silenceDeadlineMillis = Long.MIN_VALUE;
     private long avoidedUntilMillis = Long.MIN_VALUE;
+    private int weightPercent = GatewayWeight.FULL_PERCENT;
+    private long weightExpiryMillis;
+    private long reportedSilentSinceMillis;
     private int sampleCount;
     private boolean isRecovering;
     private boolean isFailureForgotten;
@@ -65,6 +75,42 @@ final class GatewayLink {
 
     State getState() {
         return state == State.READY && environment.getMonotonicMillis() < avoidedUntilMillis ? State.DEGRADED : state;
+    }
+
+    /** Returns the state for a payment that has drawn {@code drawnPercent}, which is below the full weight. */
+    State getState(int drawnPercent) {
+        State current = getState();
+        if (drawnPercent < getWeightPercent() || current == State.DOWN) {
+            return current;
+        }
+        return isReportedSilent() ? State.DOWN : State.DEGRADED;
+    }
+
+    int getWeightPercent() {
+        return weightPercent == GatewayWeight.FULL_PERCENT || environment.getMonotonicMillis() >= weightExpiryMillis
+                ? GatewayWeight.FULL_PERCENT
+                : weightPercent;
+    }
+
+    boolean isReportedSilent() {
+        return getWeightPercent() == GatewayWeight.SILENT_PERCENT;
+    }
+
+    /** Returns whether the gateway is reported silent now, and was not before. */
+    boolean recordWeight(int percent) {
+        long nowMillis = environment.getMonotonicMillis();
+        boolean hasFallenSilent = percent == GatewayWeight.SILENT_PERCENT && !isReportedSilent();
+        weightPercent = percent;
+        weightExpiryMillis = nowMillis + WEIGHT_VALIDITY_MILLIS;
+        if (hasFallenSilent) {
+            reportedSilentSinceMillis = nowMillis;
+        } else if (isReportedSilent()
+                && state == State.READY
+                && nowMillis >= reportedSilentSinceMillis + MAX_REPORTED_SILENCE_MILLIS
+                && router.listKeptLinks().contains(this)) {
+            recordSilence(reportedSilentSinceMillis + MAX_REPORTED_SILENCE_MILLIS);
+        }
+        return hasFallenSilent;
     }
 
     /** Returns the shortest round trip so far, or {@link Long#MAX_VALUE} before the first. */
@@ -155,6 +201,10 @@ final class GatewayLink {
                 isRecovering = false;
                 isFailureForgotten = state != State.READY;
                 state = State.READY;
+            } else if (isReportedSilent() && !router.areAllDown()) {
+                // A probe that times out closes the connection, which a paused gateway could keep.
+                isRecovering = false;
+                scheduleRecovery(backoff.nextDelay());
             } else {
                 probeGateway(() -> isRecovering = false);
             }

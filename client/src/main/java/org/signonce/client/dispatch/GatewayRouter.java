@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.PaymentIdHome;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
@@ -40,11 +42,15 @@ public final class GatewayRouter {
     /** A client that sends nothing for this long stops probing, and forgets which gateways have failed. */
     private static final long IDLE_MILLIS = 60_000;
 
+    /** A gateway with a lower weight would delay the payment IDs that it decides. */
+    private static final int MIN_HOME_PERCENT = 50;
+
     private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Environment environment;
     private final NetworkDirectory directory;
     private final Map<Endpoint, GatewayLink> links = new LinkedHashMap<>();
+    private final Map<Integer, GatewayLink> linksByGatewayId = new HashMap<>();
     private final int groupCount;
 
     /** The groups of one acquirer, in the order of their lanes. */
@@ -63,6 +69,9 @@ public final class GatewayRouter {
 
     /** The standbys, then the lanes' links, and then the further ones by distance. */
     private List<GatewayLink> orderedLinks = List.of();
+
+    /** The links to which the last reply gave less than the full weight. */
+    private List<GatewayLink> weightedLinks = List.of();
 
     private long nearestMillis;
     private long lastUseMillis;
@@ -86,6 +95,8 @@ public final class GatewayRouter {
         if (links.isEmpty()) {
             throw new IllegalArgumentException("the network directory has no gateway for acquirer=" + acquirer);
         }
+        links.forEach(
+                (gateway, link) -> linksByGatewayId.put(GatewayWeight.computeGatewayId(gateway.toAddress()), link));
         groupCount = groups.size();
         String laneAcquirer = getAcquirer(groups.get((int) (selectionOffset * groupCount)));
         laneGroups = groups.stream()
@@ -109,7 +120,8 @@ public final class GatewayRouter {
     private @Nullable Endpoint selectAmongNearest(int eligibleCount, long partitionKey, List<Endpoint> excluded) {
         lastUseMillis = environment.getMonotonicMillis();
         int lane = directory.getRangeIndex(partitionKey, laneLinks.size());
-        if (excluded.isEmpty() && laneLinks.get(lane).getState() == GatewayLink.State.READY) {
+        int drawnPercent = weightedLinks.isEmpty() ? 0 : environment.getRandom().nextInt(GatewayWeight.FULL_PERCENT);
+        if (excluded.isEmpty() && laneLinks.get(lane).getState(drawnPercent) == GatewayLink.State.READY) {
             return laneLinks.get(lane).endpoint;
         }
         List<GatewayLink> candidates = sortKeptLinks(lane);
@@ -121,7 +133,7 @@ public final class GatewayRouter {
             GatewayLink link = candidates.get(index);
             // Within one state, an open connection counts most, and then a group of which no member has failed.
             int cost = 4
-                            * switch (link.getState()) {
+                            * switch (link.getState(drawnPercent)) {
                                 case READY -> 0;
                                 case DEGRADED -> 1;
                                 case DOWN -> 2;
@@ -169,19 +181,54 @@ public final class GatewayRouter {
     public Predicate<PaymentId> createHomeFilter(PublicKey merchant) {
         BitSet groups = new BitSet(groupCount);
         for (GatewayLink link : laneLinks) {
-            if (link.isHealthy() && isNear(link, nearestMillis, GatewayLink.ROUND_TRIP_TOLERANCE_MILLIS)) {
+            if (link.isHealthy()
+                    && decidesQuickly(link)
+                    && isNear(link, nearestMillis, GatewayLink.ROUND_TRIP_TOLERANCE_MILLIS)) {
                 groups.set(link.groupIndex);
             }
         }
         for (int index = 0; index < orderedLinks.size() && groups.isEmpty(); index++) {
             GatewayLink link = orderedLinks.get(index);
-            groups.set(link.groupIndex, link.isHealthy());
+            groups.set(link.groupIndex, link.isHealthy() && decidesQuickly(link));
         }
         if (groups.isEmpty() || groups.cardinality() == groupCount) {
             return _ -> true;
         }
         NetworkId networkId = directory.parameters().networkId();
         return paymentId -> groups.get(PaymentIdHome.selectGroup(networkId, merchant, paymentId, groupCount));
+    }
+
+    /** A decision needs {@code link}'s gateway and one of its peers. */
+    private boolean decidesQuickly(GatewayLink link) {
+        int slowCount = 0;
+        for (GatewayLink weighted : weightedLinks) {
+            slowCount +=
+                    weighted.groupIndex == link.groupIndex && weighted.getWeightPercent() < MIN_HOME_PERCENT ? 1 : 0;
+        }
+        return link.getWeightPercent() >= MIN_HOME_PERCENT && slowCount < 2;
+    }
+
+    /** Replaces the earlier weights, and returns whether a gateway has fallen silent. It ignores unknown gateways. */
+    boolean recordWeights(List<GatewayWeight> weights) {
+        if (weights.isEmpty() && weightedLinks.isEmpty()) {
+            return false;
+        }
+        boolean hasFallenSilent = false;
+        List<GatewayLink> listedLinks = new ArrayList<>(weights.size());
+        for (GatewayWeight weight : weights) {
+            GatewayLink link = linksByGatewayId.get(weight.gatewayId());
+            if (link != null) {
+                listedLinks.add(link);
+                hasFallenSilent |= link.recordWeight(weight.percent());
+            }
+        }
+        for (GatewayLink link : weightedLinks) {
+            if (!listedLinks.contains(link)) {
+                link.recordWeight(GatewayWeight.FULL_PERCENT);
+            }
+        }
+        weightedLinks = listedLinks;
+        return hasFallenSilent;
     }
 
     /** Call this when a call other than a payment has failed at each of them. Only a probe shows whether they are the cause. */

@@ -3,12 +3,15 @@ package org.signonce.client.dispatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.runtime.Cancellable;
@@ -36,10 +39,12 @@ public final class PaymentDispatcher {
     private final GatewayRouter router;
     private final GatewayClient client;
     private final TapThrottle throttle;
+    private final WeightFollower follower;
     private final HedgePolicy hedgePolicy;
     private final OverloadFailover failover;
     private final long hedgeDelayMillis;
     private final SequencedMap<GatewayLink, Call> unsentCalls = new LinkedHashMap<>();
+    private final Set<Call> unansweredCalls = new LinkedHashSet<>();
     private long lastPartitionKey;
     private boolean isLastPaymentAccepted;
     private int remainingRenewalCount;
@@ -88,6 +93,7 @@ public final class PaymentDispatcher {
         this.router = router;
         this.client = new GatewayClient(environment, 2 * REPLY_MARGIN_MILLIS + LATE_REPLY_MILLIS);
         this.throttle = new TapThrottle(environment);
+        this.follower = new WeightFollower(environment, throttle, this::applyWeights);
         this.failover = new OverloadFailover(environment);
         this.hedgePolicy = new HedgePolicy(environment, router, hedgeDelayMillis);
         this.hedgeDelayMillis = hedgeDelayMillis;
@@ -162,6 +168,15 @@ public final class PaymentDispatcher {
                 .dispatches
                 .add(dispatch);
         return true;
+    }
+
+    /** The payments that wait for a gateway which has fallen silent are hedged at once. */
+    private void applyWeights(List<GatewayWeight> weights) {
+        if (router.recordWeights(weights)) {
+            unansweredCalls.stream()
+                    .filter(call -> call.link.isReportedSilent())
+                    .forEach(Call::hedgeDispatches);
+        }
     }
 
     private void sendCalls() {
@@ -243,7 +258,13 @@ public final class PaymentDispatcher {
             scheduleTimer(
                     sentMillis,
                     sentMillis + hedgePolicy.computeDelayMillis(link, remainingMillis, throttle.needsAdvice()));
-            client.submitPaymentsWithAdvice(link.endpoint, requests, throttle, this::handleOutcome);
+            if (!requests.isEmpty()) {
+                unansweredCalls.add(this);
+                client.submitPaymentsWithAdvice(link.endpoint, requests, follower, this::handleOutcome);
+                if (requests.getFirst().credential() != null) {
+                    follower.queryAvailability(link.endpoint);
+                }
+            }
         }
 
         private void scheduleTimer(long nowMillis, long hedgeMillis) {
@@ -261,14 +282,20 @@ public final class PaymentDispatcher {
         private void handleTimer(long hedgeMillis) {
             long nowMillis = environment.getMonotonicMillis();
             expireDispatches(nowMillis);
+            if (nowMillis >= hedgeMillis) {
+                hedgeDispatches();
+            }
+            scheduleTimer(nowMillis, nowMillis >= hedgeMillis ? Long.MAX_VALUE : hedgeMillis);
+        }
+
+        private void hedgeDispatches() {
             for (Dispatch dispatch : dispatches) {
-                if (nowMillis >= hedgeMillis && !dispatch.isFinished && !dispatch.isHedged) {
+                if (!dispatch.isFinished && !dispatch.isHedged) {
                     dispatch.isHedged = true;
                     hedgePolicy.recordHedgeStart();
                     queueAttempt(dispatch);
                 }
             }
-            scheduleTimer(nowMillis, nowMillis >= hedgeMillis ? Long.MAX_VALUE : hedgeMillis);
         }
 
         private void expireDispatches(long nowMillis) {
@@ -284,6 +311,7 @@ public final class PaymentDispatcher {
             dispatch.unansweredCount--;
             if (--unansweredCount == 0) {
                 timer.cancel();
+                unansweredCalls.remove(this);
             }
             long nowMillis = environment.getMonotonicMillis();
             RefusalCode refusal = outcome.refusal();

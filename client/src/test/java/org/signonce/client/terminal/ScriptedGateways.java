@@ -17,10 +17,12 @@ import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.gateway.WeightedOutcomes;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
@@ -51,6 +53,9 @@ final class ScriptedGateways {
     ErrorCode lookupError = ErrorCode.UNAVAILABLE;
 
     boolean lacksReversalMethod;
+
+    /** Null for gateways of a release without weights. */
+    Map<Endpoint, Integer> weightPercentByGateway;
 
     ScriptedGateways(Simulation simulation, List<Endpoint> endpoints) {
         endpoints.forEach(
@@ -95,6 +100,18 @@ final class ScriptedGateways {
                                 advised.requests(),
                                 outcomes -> responder.respond(new AdvisedOutcomes(
                                         outcomes, admitPercentByGateway.getOrDefault(endpoint, admitPercent)))));
+        environment.getNetwork().register(GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS, (_, advised, responder) -> {
+            if (weightPercentByGateway == null) {
+                responder.fail(ErrorCode.UNKNOWN_METHOD, "the scripted gateway lacks the method");
+                return;
+            }
+            handlePayments(
+                    endpoint,
+                    environment,
+                    advised.requests(),
+                    outcomes -> responder.respond(
+                            new WeightedOutcomes(new AdvisedOutcomes(outcomes, admitPercent), listWeights())));
+        });
         environment.getNetwork().register(GatewayMethods.GET_PENDING_REASONS, (_, spends, responder) -> {
             PaymentOutcome outcome = outcomeByGateway.getOrDefault(endpoint, paymentOutcome);
             responder.respond(Collections.nCopies(spends.size(), Optional.ofNullable(outcome.reason())));
@@ -125,6 +142,13 @@ final class ScriptedGateways {
 
     List<Hash> listReversedIds() {
         return reversals.stream().map(request -> request.signedSpend().id()).toList();
+    }
+
+    private List<GatewayWeight> listWeights() {
+        return weightPercentByGateway.entrySet().stream()
+                .map(entry -> new GatewayWeight(
+                        GatewayWeight.computeGatewayId(entry.getKey().toAddress()), entry.getValue()))
+                .toList();
     }
 
     private void handlePayments(

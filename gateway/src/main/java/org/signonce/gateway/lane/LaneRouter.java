@@ -4,9 +4,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.signonce.gateway.health.WeightTable;
 import org.signonce.gateway.lane.LaneMethods.GatewayState;
 import org.signonce.gateway.replication.AcquirerGroups;
 import org.signonce.gateway.replication.PaymentIdHomes;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
@@ -27,6 +29,7 @@ public final class LaneRouter {
     private final NetworkDirectory directory;
     private final AcquirerGroups groups;
     private final PaymentIdHomes homes;
+    private final WeightTable weights;
     private final int ownLane;
     private final int ownMemberIndex;
     private final Map<Endpoint, Report> reportsByMember = new HashMap<>();
@@ -36,11 +39,16 @@ public final class LaneRouter {
     private record Report(GatewayState state, long expiryMillis) {}
 
     public LaneRouter(
-            Environment environment, NetworkDirectory directory, AcquirerGroups groups, PaymentIdHomes homes) {
+            Environment environment,
+            NetworkDirectory directory,
+            AcquirerGroups groups,
+            PaymentIdHomes homes,
+            WeightTable weights) {
         this.environment = environment;
         this.directory = directory;
         this.groups = groups;
         this.homes = homes;
+        this.weights = weights;
         this.ownLane = groups.getOwnIndex();
         this.ownMemberIndex = groups.getMembership().ownIndex();
     }
@@ -57,7 +65,34 @@ public final class LaneRouter {
     /** Returns the best member of the lane of {@code partitionKey}, or null if each has failed or is in {@code excluded}. */
     @Nullable
     Endpoint selectMember(long partitionKey, List<Endpoint> excluded) {
-        return selectLaneMember(directory.getRangeIndex(partitionKey, getLaneCount()), excluded);
+        return selectLaneMember(directory.getRangeIndex(partitionKey, getLaneCount()), excluded, drawPercent());
+    }
+
+    /**
+     * Like {@link #selectMember}, but a payment that exceeds every weight of its lane may go to a gateway of a {@linkplain
+     * WeightTable#listBackupLanes backup lane}. It also returns null if that is this gateway.
+     */
+    @Nullable
+    Endpoint selectPaymentGateway(long partitionKey, List<Endpoint> excluded) {
+        int lane = directory.getRangeIndex(partitionKey, getLaneCount());
+        int drawnPercent = drawPercent();
+        Endpoint member = selectLaneMember(lane, excluded, drawnPercent);
+        if (member != null && weights.getPercent(member) > drawnPercent) {
+            return member;
+        }
+        List<Integer> backupLanes = weights.listBackupLanes(lane, getLaneCount());
+        for (int offset = 0; offset < backupLanes.size(); offset++) {
+            int backupLane = backupLanes.get((drawnPercent + offset) % backupLanes.size());
+            Endpoint backup = selectLaneMember(backupLane, excluded, drawnPercent);
+            if (backup != null && weights.getPercent(backup) > drawnPercent) {
+                return backup.equals(groups.self()) ? null : backup;
+            }
+        }
+        return member;
+    }
+
+    private int drawPercent() {
+        return weights.listWeights().isEmpty() ? 0 : environment.getRandom().nextInt(GatewayWeight.FULL_PERCENT);
     }
 
     /** Returns whether {@link #selectMember} would return a member that has shown no sign of overload. */
@@ -70,7 +105,8 @@ public final class LaneRouter {
     @Nullable
     Endpoint selectOtherLaneMember() {
         int laneCount = getLaneCount();
-        return selectLaneMember((ownLane + environment.getRandom().nextInt(1, laneCount)) % laneCount, List.of());
+        return selectLaneMember(
+                (ownLane + environment.getRandom().nextInt(1, laneCount)) % laneCount, List.of(), drawPercent());
     }
 
     long getRoundTripMillis(Endpoint member) {
@@ -86,26 +122,35 @@ public final class LaneRouter {
         overloadExpiryMillisByMember.put(member, environment.getMonotonicMillis() + STATE_VALIDITY_MILLIS);
     }
 
-    /** Of equally near members it prefers the one with this gateway's index, so that different peers select different ones. */
-    private @Nullable Endpoint selectLaneMember(int lane, List<Endpoint> excluded) {
+    /**
+     * A member counts as degraded for the payments that exceed its weight, and those go to the highest weight. Of equally near members it
+     * prefers the one with this gateway's index, so that different peers select different ones.
+     */
+    private @Nullable Endpoint selectLaneMember(int lane, List<Endpoint> excluded, int drawnPercent) {
         List<Endpoint> members = groups.groups().get(lane);
         Endpoint best = null;
+        int bestPercent = 0;
         GatewayState bestState = GatewayState.UNAVAILABLE;
         for (int offset = 0; offset < members.size(); offset++) {
             Endpoint member = members.get((ownMemberIndex + offset) % members.size());
             GatewayState state = excluded.contains(member) ? GatewayState.UNAVAILABLE : getState(member);
+            int percent = weights.getPercent(member);
+            state = state == GatewayState.READY && percent <= drawnPercent ? GatewayState.DEGRADED : state;
+            int weightOrder = state == GatewayState.DEGRADED ? Integer.compare(percent, bestPercent) : 0;
             boolean isNearer =
                     best != null && getRoundTripMillis(member) + ROUND_TRIP_TOLERANCE_MILLIS < getRoundTripMillis(best);
-            if (state.compareTo(bestState) < 0 || (state == bestState && isNearer)) {
+            if (state.compareTo(bestState) < 0
+                    || (state == bestState && (weightOrder > 0 || (weightOrder == 0 && isNearer)))) {
                 best = member;
                 bestState = state;
+                bestPercent = percent;
             }
         }
         return best;
     }
 
     private GatewayState getState(Endpoint member) {
-        if (!homes.isRunning(member)) {
+        if (!homes.isRunning(member) || weights.getPercent(member) == GatewayWeight.SILENT_PERCENT) {
             return GatewayState.UNAVAILABLE;
         }
         Report report = reportsByMember.get(member);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import org.signonce.gateway.admission.FairShareLimiter;
+import org.signonce.gateway.health.HealthReporter;
 import org.signonce.gateway.lane.LaneMethods.ForwardReply;
 import org.signonce.gateway.lane.LaneMethods.ForwardedPayment;
 import org.signonce.gateway.lane.LaneMethods.GatewayState;
@@ -16,6 +17,7 @@ import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.payment.PaymentListener;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.gateway.payment.PaymentService;
+import org.signonce.gateway.payment.PaymentTimeline;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.GatewayCredential;
@@ -64,6 +66,7 @@ public final class PaymentForwarder {
     private final LaneRouter router;
     private final Authorizer authorizer;
     private final PaymentService payments;
+    private final HealthReporter health;
     private final LaneAdvice advice;
     private final Map<Endpoint, MemberQueue> queuesByMember = new HashMap<>();
     private final FairShareLimiter<Object> merchantForwards = new FairShareLimiter<>();
@@ -72,11 +75,16 @@ public final class PaymentForwarder {
     private final Counter fallbackCounter;
 
     public PaymentForwarder(
-            Environment environment, LaneRouter router, Authorizer authorizer, PaymentService payments) {
+            Environment environment,
+            LaneRouter router,
+            Authorizer authorizer,
+            PaymentService payments,
+            HealthReporter health) {
         this.environment = environment;
         this.router = router;
         this.authorizer = authorizer;
         this.payments = payments;
+        this.health = health;
         this.advice = new LaneAdvice(environment, router);
         this.forwardCounter = environment
                 .getMetrics()
@@ -93,11 +101,27 @@ public final class PaymentForwarder {
         if (router.isOwnKey(request.payment().spend().partitionKey())
                 || !payments.isAdmitting()
                 || authorizer.checkPayment(request) instanceof Validation.Refused) {
-            payments.submitPayment(origin, request, listener);
+            servePayment(origin, request, listener);
         } else {
             forwardCounter.increment();
             new Forward(origin, request, listener).start();
         }
+    }
+
+    /** Serves the payment at this gateway, whatever its key, and lets its latency count toward this gateway's weight. */
+    public void servePayment(PaymentOrigin origin, PaymentRequest request, PaymentListener listener) {
+        payments.submitPayment(origin, request, new PaymentListener() {
+            @Override
+            public void onTimeline(PaymentTimeline timeline) {
+                listener.onTimeline(timeline);
+            }
+
+            @Override
+            public boolean onOutcome(PaymentOutcome outcome) {
+                health.recordOutcome(request, outcome, origin.arrivalNanos());
+                return listener.onOutcome(outcome);
+            }
+        });
     }
 
     /** Returns the share of their taps that terminals should take now. See {@link LaneAdvice}. */
@@ -193,7 +217,8 @@ public final class PaymentForwarder {
         }
 
         private void startNextAttempt() {
-            Endpoint member = router.selectMember(request.payment().spend().partitionKey(), askedMembers);
+            Endpoint member =
+                    router.selectPaymentGateway(request.payment().spend().partitionKey(), askedMembers);
             openAttemptCount++;
             if (member != null) {
                 askedMembers.add(member);
@@ -208,7 +233,7 @@ public final class PaymentForwarder {
             // The time at other gateways is no wait in this gateway's queues.
             var localOrigin =
                     new PaymentOrigin(origin.connectionId(), environment.getMonotonicNanos(), origin.followedPercent());
-            payments.submitPayment(localOrigin, createRequest(REPLY_MARGIN_MILLIS), outcome -> {
+            servePayment(localOrigin, createRequest(REPLY_MARGIN_MILLIS), outcome -> {
                 handleOutcome(outcome);
                 return true;
             });

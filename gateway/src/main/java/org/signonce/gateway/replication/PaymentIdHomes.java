@@ -2,6 +2,7 @@ package org.signonce.gateway.replication;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.replication.HomeMethods.AgreementRequest;
 import org.signonce.gateway.replication.HomeMethods.GatewayStatus;
@@ -30,7 +31,8 @@ public final class PaymentIdHomes {
             AcquirerGroups groups,
             Fingerprints fingerprints,
             PaymentIdStore store,
-            PeerTransport transport) {
+            PeerTransport transport,
+            ToIntFunction<Endpoint> getWeightPercent) {
         this.environment = environment;
         this.groups = groups;
         this.store = store;
@@ -39,7 +41,8 @@ public final class PaymentIdHomes {
         member = new HomeMember(environment, membership, groups.getOwnIndex(), store, replica, transport);
         monitor = new GatewayMonitor(environment, groups, store, this::getStatus);
         layoutSwitch = new LayoutSwitch(environment, groups, store, replica, member, monitor);
-        router = new PaymentIdRouter(environment, networkId, groups, fingerprints, store, member, monitor, transport);
+        router = new PaymentIdRouter(
+                environment, networkId, groups, fingerprints, store, member, monitor, transport, getWeightPercent);
     }
 
     public void start() {

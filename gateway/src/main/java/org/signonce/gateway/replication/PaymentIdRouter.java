@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.signonce.gateway.replication.HomeMethods.DecisionReply;
 import org.signonce.gateway.replication.HomeMethods.DecisionRequest;
 import org.signonce.gateway.store.Fingerprints;
@@ -45,6 +46,9 @@ final class PaymentIdRouter implements PaymentIdDecider {
     /** Members whose round trips differ by less count as equally near, so that the gateways spread over them. */
     private static final long ROUND_TRIP_STEP_MILLIS = 5;
 
+    /** A member with a lower weight is slow so often that a more distant one decides sooner. */
+    private static final int MIN_WEIGHT_PERCENT = 50;
+
     private final Environment environment;
     private final NetworkId networkId;
     private final AcquirerGroups groups;
@@ -55,6 +59,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
     private final HomeMember localMember;
     private final GatewayMonitor monitor;
     private final PeerTransport transport;
+    private final ToIntFunction<Endpoint> getWeightPercent;
     private final Map<Endpoint, WriteLatency> latenciesByMember = new HashMap<>();
     private final List<Query> unsentQueries = new ArrayList<>();
     private int openQueryCount;
@@ -97,7 +102,8 @@ final class PaymentIdRouter implements PaymentIdDecider {
             PaymentIdStore store,
             HomeMember localMember,
             GatewayMonitor monitor,
-            PeerTransport transport) {
+            PeerTransport transport,
+            ToIntFunction<Endpoint> getWeightPercent) {
         this.environment = environment;
         this.networkId = networkId;
         this.groups = groups;
@@ -108,6 +114,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
         this.localMember = localMember;
         this.monitor = monitor;
         this.transport = transport;
+        this.getWeightPercent = getWeightPercent;
     }
 
     /** Returns whether this gateway knows the homes. Only a group with data of the previous release uses layout 0. */
@@ -213,6 +220,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
             this.mayBeOldGroup = layout == 0 && home != ownGroupIndex;
             unaskedMembers.removeIf(member -> mayBeOldGroup && monitor.isOld(member));
             unaskedMembers.sort(Comparator.comparing((Endpoint member) -> !monitor.isReady(member))
+                    .thenComparing(member -> getWeightPercent.applyAsInt(member) < MIN_WEIGHT_PERCENT)
                     .thenComparingLong(member -> monitor.getRoundTripMillis(member) / ROUND_TRIP_STEP_MILLIS)
                     .thenComparingInt(
                             member -> Math.floorMod(members.indexOf(member) - ownMemberIndex, members.size())));

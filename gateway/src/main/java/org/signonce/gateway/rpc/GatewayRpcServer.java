@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.health.WeightTable;
 import org.signonce.gateway.lane.LaneMethods;
 import org.signonce.gateway.lane.LaneMethods.ForwardReply;
 import org.signonce.gateway.lane.LaneMethods.ForwardedPayment;
@@ -17,14 +18,17 @@ import org.signonce.gateway.payment.PaymentListener;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.gateway.payment.PaymentService;
 import org.signonce.gateway.payment.PaymentTimeline;
+import org.signonce.gateway.replication.PaymentIdHomes;
 import org.signonce.gateway.reversal.ReleaseService;
 import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
+import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.WeightedOutcomes;
 import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
@@ -43,6 +47,8 @@ public final class GatewayRpcServer {
     private final SettlementService settlements;
     private final ReleaseService releases;
     private final LedgerTimeBound timeBound;
+    private final PaymentIdHomes homes;
+    private final WeightTable weights;
     private final PendingReasons pendingReasons = new PendingReasons();
 
     public GatewayRpcServer(
@@ -54,7 +60,9 @@ public final class GatewayRpcServer {
             ReversalService reversals,
             SettlementService settlements,
             ReleaseService releases,
-            LedgerTimeBound timeBound) {
+            LedgerTimeBound timeBound,
+            PaymentIdHomes homes,
+            WeightTable weights) {
         this.environment = environment;
         this.replyLinger = Duration.ofMillis(config.replyLingerMillis());
         this.paymentForwarder = paymentForwarder;
@@ -64,6 +72,8 @@ public final class GatewayRpcServer {
         this.settlements = settlements;
         this.releases = releases;
         this.timeBound = timeBound;
+        this.homes = homes;
+        this.weights = weights;
     }
 
     public void registerMethods() {
@@ -81,6 +91,7 @@ public final class GatewayRpcServer {
                         responder,
                         outcomes ->
                                 responder.respond(new AdvisedOutcomes(outcomes, paymentForwarder.getAdmitPercent()))));
+        network.register(GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS, this::handleWeightedPayments);
         network.register(
                 GatewayMethods.GET_PENDING_REASONS,
                 (_, spends, responder) -> responder.respond(pendingReasons.listReasons(spends)));
@@ -132,6 +143,18 @@ public final class GatewayRpcServer {
                                         ErrorCode.UNAVAILABLE, RefusalCode.NO_TIME_BOUND.getDescription())));
     }
 
+    private void handleWeightedPayments(Caller caller, AdvisedPayments advised, Responder<WeightedOutcomes> responder) {
+        Consumer<List<PaymentOutcome>> onReply = outcomes -> responder.respond(new WeightedOutcomes(
+                new AdvisedOutcomes(outcomes, paymentForwarder.getAdmitPercent()), weights.listWeights()));
+        if (!advised.requests().isEmpty()) {
+            handlePayments(caller, advised.requests(), advised.followedPercent(), responder, onReply);
+        } else if (homes.areAllGatewaysUpgraded()) {
+            onReply.accept(List.of());
+        } else {
+            responder.fail(ErrorCode.UNAVAILABLE, "weights are off until every gateway of the acquirer is upgraded");
+        }
+    }
+
     private void handlePayments(
             Caller caller,
             List<PaymentRequest> requests,
@@ -172,7 +195,7 @@ public final class GatewayRpcServer {
             ForwardedPayment forward = forwards.get(index);
             // Each client of the forwarding gateway keeps a fair share of its own.
             long connectionId = ((caller.connectionId() + 1) << Integer.SIZE) ^ forward.connectionId();
-            payments.submitPayment(
+            paymentForwarder.servePayment(
                     new PaymentOrigin(connectionId, responder.getArrivalNanos(), forward.followedPercent()),
                     forward.request(),
                     new PaymentListener() {

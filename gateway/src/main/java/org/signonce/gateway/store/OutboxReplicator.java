@@ -23,7 +23,7 @@ import org.signonce.runtime.rpc.Endpoint;
  *
  * <p>A record goes to the nearest peer in another site. If it is not durable in two sites after a short delay, or that peer
  * fails, it goes to the others too, so neither a slow peer nor a slow local disk delays it for long. Later records do not wait
- * for that delay again while the slow one is {@linkplain WriteLatency late}.
+ * for that delay again while the slow one is {@linkplain WriteLatency late}, and go to both peers while the nearest one has recently been.
  *
  * <p>In a group with two sites, one site has a single gateway. So that it is not indispensable, a record that is durable on both
  * gateways of the other site may take the ledger's receipt in place of a copy there.
@@ -165,7 +165,9 @@ final class OutboxReplicator {
             Peer firstPeer = selectPeer(peer -> peer.latency.getRank());
             Peer nearestPeer = selectPeer(_ -> 0);
             WriteLatency.Write firstWrite = send(firstPeer);
-            if (localLatency.isLate() || firstPeer.latency.isLate()) {
+            if (localLatency.isLate()
+                    || firstPeer.latency.isLate()
+                    || firstPeer.latency.isUnsteady(environment.getMonotonicMillis())) {
                 sendToUnaskedPeers();
             } else if (nearestPeer.latency.needsProbe(environment.getMonotonicMillis())) {
                 send(nearestPeer);

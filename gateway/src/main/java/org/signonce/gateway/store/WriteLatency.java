@@ -13,7 +13,10 @@ public final class WriteLatency {
     private static final long MAX_MARGIN_MILLIS = 40;
     private static final long MIN_PROBE_INTERVAL_MILLIS = 100;
 
+    private static final long UNSTEADY_MILLIS = 3_000;
+
     private double usualMillis;
+    private long unsteadyUntilMillis = Long.MIN_VALUE;
     private long nextProbeMillis = Long.MIN_VALUE;
     private int openWriteCount;
     private boolean isLate;
@@ -54,6 +57,7 @@ public final class WriteLatency {
                 // The limit keeps one pause of this process from raising the hedge delay for long.
                 usualMillis += (Math.min(latencyMillis, 2 * hedgeDelayMillis) - usualMillis) / 2;
             }
+            unsteadyUntilMillis = latencyMillis > hedgeDelayMillis ? nowMillis + UNSTEADY_MILLIS : unsteadyUntilMillis;
             isLate &= latencyMillis > hedgeDelayMillis && !(isProbe && wasAwaited);
         }
 
@@ -78,6 +82,11 @@ public final class WriteLatency {
 
     public boolean isLate() {
         return isLate;
+    }
+
+    /** Returns whether a recent write was late. A host that withholds CPU time lets most writes be in time. */
+    boolean isUnsteady(long nowMillis) {
+        return nowMillis < unsteadyUntilMillis;
     }
 
     public boolean needsProbe(long nowMillis) {

@@ -24,6 +24,7 @@ import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.PaymentIdHome;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
@@ -122,7 +123,8 @@ final class HomeFixture {
                 new AcquirerGroups(groups, getEndpoint(index)),
                 fingerprints,
                 stores[index],
-                new PeerTransport(environment.getNetwork()));
+                new PeerTransport(environment.getNetwork()),
+                _ -> GatewayWeight.FULL_PERCENT);
         homes[index].start();
     }
 

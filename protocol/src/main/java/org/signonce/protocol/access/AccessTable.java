@@ -195,6 +195,7 @@ public final class AccessTable {
                     define(GatewayMethods.COMPLETE_SPENDS, Kind.OPEN, BEARER),
                     define(GatewayMethods.RELEASE_COINS, Kind.OPEN, BEARER),
                     define(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE, Kind.TERMINAL, API_KEY),
+                    define(GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS, Kind.TERMINAL, API_KEY),
                     define(WatchtowerMethods.GET_FEATURE_LEVEL, Kind.OPEN, ANYONE),
                     define(WatchtowerMethods.REPORT_VOTES, Kind.OPEN, BEARER),
                     define(WatchtowerMethods.REPORT_STATEMENTS, Kind.OPEN, REPORT_SOURCE),

@@ -15,6 +15,7 @@ import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -24,6 +25,7 @@ import org.signonce.protocol.api.gateway.ReleaseOutcome;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.api.gateway.WeightedOutcomes;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.codec.Empty;
@@ -32,6 +34,7 @@ import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.rpc.Network;
 
 /**
  * Calls gateways. It sends each list at once and neither retries nor chooses a gateway. A callback receives a request's
@@ -52,6 +55,11 @@ public final class GatewayClient {
         int getAdmitPercent();
 
         void recordAdvice(int admitPercent);
+
+        /** Returns null unless the gateways are known to {@linkplain GatewayClient#fetchWeights give weights}. */
+        default @Nullable Consumer<List<GatewayWeight>> findWeightListener() {
+            return null;
+        }
     }
 
     public GatewayClient(Environment environment) {
@@ -95,6 +103,18 @@ public final class GatewayClient {
     /** Passes {@link AdvisedOutcomes#admitPercent} to {@code follower}, unless the call fails. */
     public void fetchAdvice(Endpoint gateway, AdviceFollower follower) {
         callWithAdvice(gateway, List.of(), Duration.ofMillis(AdvisedOutcomes.VALIDITY_MILLIS), follower, _ -> {});
+    }
+
+    /** Succeeds only once every gateway of the acquirer gives weights. */
+    public void fetchWeights(Endpoint gateway, Duration timeout, Consumer<CallResult<List<GatewayWeight>>> callback) {
+        environment
+                .getNetwork()
+                .call(
+                        gateway,
+                        GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS,
+                        new AdvisedPayments(List.of(), AdvisedOutcomes.ADMIT_ALL),
+                        timeout,
+                        result -> callback.accept(result.map(WeightedOutcomes::weights)));
     }
 
     /** Asks whether {@code gateway} takes payments. See {@link GatewayMethods#SUBMIT_PAYMENTS} for the failures. */
@@ -216,19 +236,25 @@ public final class GatewayClient {
             Duration timeout,
             AdviceFollower follower,
             Consumer<CallResult<List<PaymentOutcome>>> onResult) {
-        environment
-                .getNetwork()
-                .call(
-                        gateway,
-                        GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE,
-                        new AdvisedPayments(requests, follower.getAdmitPercent()),
-                        timeout,
-                        result -> {
-                            if (result instanceof CallResult.Success<AdvisedOutcomes>(AdvisedOutcomes reply)) {
-                                follower.recordAdvice(reply.admitPercent());
-                            }
-                            onResult.accept(result.map(AdvisedOutcomes::outcomes));
-                        });
+        var payments = new AdvisedPayments(requests, follower.getAdmitPercent());
+        Consumer<CallResult<AdvisedOutcomes>> onAdvice = result -> {
+            if (result instanceof CallResult.Success<AdvisedOutcomes>(AdvisedOutcomes reply)) {
+                follower.recordAdvice(reply.admitPercent());
+            }
+            onResult.accept(result.map(AdvisedOutcomes::outcomes));
+        };
+        Consumer<List<GatewayWeight>> weightListener = follower.findWeightListener();
+        Network network = environment.getNetwork();
+        if (weightListener == null) {
+            network.call(gateway, GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE, payments, timeout, onAdvice);
+            return;
+        }
+        network.call(gateway, GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS, payments, timeout, result -> {
+            if (result instanceof CallResult.Success<WeightedOutcomes>(WeightedOutcomes reply)) {
+                weightListener.accept(reply.weights());
+            }
+            onAdvice.accept(result.map(WeightedOutcomes::advised));
+        });
     }
 
     private void deliverOutcomes(

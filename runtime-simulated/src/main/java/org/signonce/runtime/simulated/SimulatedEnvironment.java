@@ -36,6 +36,7 @@ public final class SimulatedEnvironment implements Environment {
     private int scheduledDrainCount;
     private boolean isPaused;
     private boolean isStopped;
+    private boolean isWarm = true;
 
     SimulatedEnvironment(Simulation simulation, SimulatedMachine machine) {
         this.simulation = simulation;
@@ -122,6 +123,15 @@ public final class SimulatedEnvironment implements Environment {
     @Override
     public Metrics getMetrics() {
         return metrics;
+    }
+
+    @Override
+    public boolean isWarm() {
+        return isWarm;
+    }
+
+    public void setWarm(boolean isWarm) {
+        this.isWarm = isWarm;
     }
 
     @Override

@@ -34,6 +34,8 @@ final class AcceptanceMonitor {
                 .addObserver(message -> message.findResponse(GatewayMethods.SUBMIT_PAYMENTS)
                         .or(() -> message.findResponse(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE)
                                 .map(AdvisedOutcomes::outcomes))
+                        .or(() -> message.findResponse(GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS)
+                                .map(reply -> reply.advised().outcomes()))
                         .ifPresent(outcomes -> checkOutcomes(message, outcomes)));
         // A conviction would hide a guarantor that votes for settled coins, so its vote alone is a violation.
         votes.addHonestVoteListener(spend -> checkUnsettled(spend, "an honest operator voted for"));
@@ -59,7 +61,9 @@ final class AcceptanceMonitor {
     private void checkOutcomes(Message message, List<PaymentOutcome> outcomes) {
         List<PaymentRequest> requests = message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS)
                 ? message.decodeRequest(GatewayMethods.SUBMIT_PAYMENTS)
-                : message.decodeRequest(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE)
+                : (message.hasMethod(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE)
+                                ? message.decodeRequest(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE)
+                                : message.decodeRequest(GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS))
                         .requests();
         for (int index = 0; index < outcomes.size(); index++) {
             refusals.checkOutcome(requests.get(index), outcomes.get(index));

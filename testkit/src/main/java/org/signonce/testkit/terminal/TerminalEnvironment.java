@@ -11,8 +11,10 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.WeightedOutcomes;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.production.ClientNetwork;
@@ -106,9 +108,7 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
                 context.listener().onRequestsSent(itemCount);
             }
             if (isPayment(method) && result instanceof CallResult.Success<R>(R reply)) {
-                countRefusals(
-                        endpoint,
-                        reply instanceof AdvisedOutcomes advised ? advised.outcomes() : (List<PaymentOutcome>) reply);
+                countRefusals(endpoint, listOutcomes(reply));
             }
             callback.accept(result);
         });
@@ -163,7 +163,7 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
         }
     }
 
-    @SuppressWarnings("unchecked") // R is AdvisedOutcomes or a list of outcomes.
+    @SuppressWarnings("unchecked") // R is the response of a payment method.
     private static <R> CallResult<R> joinResults(Collection<CallResult<R>> results) {
         List<PaymentOutcome> outcomes = new ArrayList<>();
         Object joined = outcomes;
@@ -171,19 +171,30 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
             if (result instanceof CallResult.Failure) {
                 return result;
             }
-            if (result.getOrThrow() instanceof AdvisedOutcomes advised) {
-                outcomes.addAll(advised.outcomes());
-                joined = new AdvisedOutcomes(outcomes, advised.admitPercent());
-            } else {
-                outcomes.addAll((List<PaymentOutcome>) result.getOrThrow());
-            }
+            outcomes.addAll(listOutcomes(result.getOrThrow()));
+            joined = switch (result.getOrThrow()) {
+                case WeightedOutcomes(AdvisedOutcomes advised, List<GatewayWeight> weights) ->
+                    new WeightedOutcomes(new AdvisedOutcomes(outcomes, advised.admitPercent()), weights);
+                case AdvisedOutcomes advised -> new AdvisedOutcomes(outcomes, advised.admitPercent());
+                default -> outcomes;
+            };
         }
         return new CallResult.Success<>((R) joined);
     }
 
+    @SuppressWarnings("unchecked") // The third payment method responds with a list of outcomes.
+    private static List<PaymentOutcome> listOutcomes(Object reply) {
+        return switch (reply) {
+            case WeightedOutcomes weighted -> weighted.advised().outcomes();
+            case AdvisedOutcomes advised -> advised.outcomes();
+            default -> (List<PaymentOutcome>) reply;
+        };
+    }
+
     private static boolean isPayment(Method<?, ?> method) {
         return method.id() == GatewayMethods.SUBMIT_PAYMENTS.id()
-                || method.id() == GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE.id();
+                || method.id() == GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE.id()
+                || method.id() == GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS.id();
     }
 
     private static boolean isPaymentOrReversal(Method<?, ?> method) {

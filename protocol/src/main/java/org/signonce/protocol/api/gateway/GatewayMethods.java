@@ -126,6 +126,18 @@ public final class GatewayMethods {
                     Codec.of(AdvisedOutcomes::readFrom))
             .asRepeatableIf(advised -> areAllTaps(advised.requests()));
 
+    /**
+     * Like {@link #SUBMIT_PAYMENTS_WITH_ADVICE}, and the reply also says which gateways to avoid. An empty list fails with {@code
+     * UNAVAILABLE} until every gateway of the acquirer has this method, so a terminal sends one before its first payment.
+     */
+    public static final Method<AdvisedPayments, WeightedOutcomes> SUBMIT_PAYMENTS_WITH_WEIGHTS = new Method<>(
+                    435,
+                    "gateway.submit_payments_with_weights",
+                    Access.PUBLIC,
+                    Codec.of(AdvisedPayments::readFrom),
+                    Codec.of(WeightedOutcomes::readFrom))
+            .asRepeatableIf(advised -> areAllTaps(advised.requests()));
+
     /** Collects the operators' statements for each order and submits them to the ledger, for any caller. It stores nothing. */
     public static final Method<List<ReleaseOrder>, List<ReleaseOutcome>> RELEASE_COINS = new Method<>(
             409,

@@ -1,0 +1,87 @@
+package org.signonce.gateway.health;
+
+import org.signonce.protocol.api.gateway.GatewayWeight;
+
+/**
+ * Sets this gateway's weight from the latency of its taps. The weight falls while they are near the deadline and a peer would be faster,
+ * and otherwise rises slowly. A delay that the whole lane shares, such as that of its shards, therefore moves no payment.
+ */
+final class WeightController {
+    static final long UPDATE_INTERVAL_MILLIS = 100;
+
+    /** The tail latency of a gateway that is warming up, takes no payments or has no spare capacity. */
+    static final int UNREADY_MILLIS = 1_000_000;
+
+    /** These payments show when the gateway has recovered. */
+    static final int MIN_PERCENT = 3;
+
+    private static final int INCREASE_PERCENT = 3;
+
+    /** Applies while no other gateway has capacity. */
+    private static final int FAST_INCREASE_PERCENT = 10;
+
+    private static final double MIN_DECREASE_FACTOR = 0.5;
+    private static final double MAX_DECREASE_FACTOR = 0.9;
+
+    /** The share of its importance that a sample keeps at each update. */
+    private static final double DECAY_FACTOR = 0.8;
+
+    private static final double MIN_SAMPLE_COUNT = 1.5;
+
+    /** Below this share of the deadline, a tail latency fails no tap. */
+    private static final double SAFE_SHARE = 0.55;
+
+    /** Above this share of the deadline, a peer would fail the taps too, and forwarding them would add to an overload. */
+    private static final double HOPELESS_SHARE = 0.9;
+
+    private final int deadlineMillis;
+    private double sampleCount;
+    private double sumMillis;
+    private double squareSum;
+    private int percent = GatewayWeight.FULL_PERCENT;
+
+    WeightController(int deadlineMillis) {
+        this.deadlineMillis = deadlineMillis;
+    }
+
+    void recordLatency(long latencyMillis) {
+        double cappedMillis = Math.min(latencyMillis, deadlineMillis);
+        sampleCount++;
+        sumMillis += cappedMillis;
+        squareSum += cappedMillis * cappedMillis;
+    }
+
+    /** Returns the recent mean plus two standard deviations, or 0 without recent taps. */
+    int getTailLatencyMillis() {
+        if (sampleCount < MIN_SAMPLE_COUNT) {
+            return 0;
+        }
+        double meanMillis = sumMillis / sampleCount;
+        return (int) (meanMillis + 2 * Math.sqrt(Math.max(0, squareSum / sampleCount - meanMillis * meanMillis)));
+    }
+
+    int getPercent() {
+        return percent;
+    }
+
+    /**
+     * Call this once in each {@link #UPDATE_INTERVAL_MILLIS}.
+     *
+     * @param alternativeMillis the tail latency at the best gateway that could take the payments
+     */
+    void updateWeight(boolean isReady, long alternativeMillis) {
+        double tailMillis = isReady ? getTailLatencyMillis() : UNREADY_MILLIS;
+        double targetMillis = Math.max(SAFE_SHARE * deadlineMillis, (double) alternativeMillis);
+        if (alternativeMillis >= HOPELESS_SHARE * deadlineMillis) {
+            percent = Math.min(GatewayWeight.FULL_PERCENT, percent + FAST_INCREASE_PERCENT);
+        } else if (tailMillis > targetMillis) {
+            double factor = Math.clamp(targetMillis / tailMillis, MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR);
+            percent = Math.max(MIN_PERCENT, (int) (factor * percent));
+        } else {
+            percent = Math.min(GatewayWeight.FULL_PERCENT, percent + INCREASE_PERCENT);
+        }
+        sampleCount *= DECAY_FACTOR;
+        sumMillis *= DECAY_FACTOR;
+        squareSum *= DECAY_FACTOR;
+    }
+}

@@ -1,0 +1,59 @@
+package org.signonce.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.gateway.ThreeSiteFault.END_SECONDS;
+import static org.signonce.gateway.ThreeSiteFault.LOAD_SECONDS;
+import static org.signonce.gateway.ThreeSiteFault.START_SECONDS;
+import static org.signonce.gateway.ThreeSiteFleet.computeSuccessRatio;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The targets of the full-size network hold while gateways fail, stall or lack CPU time. */
+@Tag("slow")
+class ThreeSiteFaultTest {
+    private static final long SEED = Long.getLong("signonce.testSeed", 1);
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*GATEWAY.*")
+    void gatewayFaultFailsFewTapsAtItsStartAndAlmostNoneLater(ThreeSiteFault fault) {
+        ThreeSiteFleet fleet = fault.runFleet(SEED);
+
+        assertThat(computeSuccessRatio(fleet.listAttempts(0, 10).stream())).isGreaterThanOrEqualTo(0.995);
+        assertThat(computeSuccessRatio(fleet.listAttempts(START_SECONDS + 2, LOAD_SECONDS).stream()))
+                .isGreaterThanOrEqualTo(0.999);
+        assertRecovered(fleet);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SITE_0_LOST, 0", "SITE_1_LOST, 1", "SITE_2_LOST, 2"})
+    void terminalsOfALostSiteRecoverWithinASecondAndTheOthersKeepPaying(ThreeSiteFault fault, int lostSite) {
+        ThreeSiteFleet fleet = fault.runFleet(SEED);
+
+        assertThat(computeSuccessRatio(fleet.listAttempts(START_SECONDS - 1, START_SECONDS + 3).stream()
+                        .filter(attempt -> attempt.site() != lostSite)))
+                .isGreaterThanOrEqualTo(0.99);
+        assertThat(computeSuccessRatio(fleet.listAttempts(START_SECONDS + 1, START_SECONDS + 3).stream()
+                        .filter(attempt -> attempt.site() == lostSite)))
+                .isGreaterThanOrEqualTo(0.99);
+        assertThat(computeSuccessRatio(fleet.listAttempts(START_SECONDS + 3, LOAD_SECONDS).stream()))
+                .isGreaterThanOrEqualTo(0.998);
+        assertRecovered(fleet);
+    }
+
+    /** The payments are back in their own sites, and the outboxes and the payment IDs have caught up. */
+    private static void assertRecovered(ThreeSiteFleet fleet) {
+        assertThat(fleet.listAttempts(END_SECONDS + 6, LOAD_SECONDS).stream()
+                        .mapToLong(ThreeSiteFleet.Attempt::latencyMillis)
+                        .average()
+                        .orElseThrow())
+                .isLessThan(102);
+        assertThat(Arrays.stream(fleet.fixture.gateways)).allSatisfy(gateway -> {
+            assertThat(gateway.findUnreadyReason()).isNull();
+            assertThat(gateway.getStatus()).containsEntry("outbox_entries", 0);
+        });
+    }
+}
