@@ -151,6 +151,7 @@ and mark the entries that it supersedes.
 - [A voter that crashed while it installed a snapshot appended nothing](bugs/crash-during-snapshot-installation.md)
 - [A group without guarantors kept failed taps' money](bugs/cut-off-group-keeps-reversals.md). **Superseded** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
 - [A gateway halted on a damaged outbox entry](bugs/damaged-outbox-entry.md)
+- [A gateway failed taps while it submitted its backlog](bugs/draining-backlog-failed-taps.md)
 - [Terminals dropped reversals, or never delivered them](bugs/dropped-reversals.md)
 - [A restarted watchtower discarded evidence against joined operators](bugs/evidence-against-joined-operators.md)
 - [A failed tap's money did not return](bugs/failed-tap-money-stays.md). **Superseded in part** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)

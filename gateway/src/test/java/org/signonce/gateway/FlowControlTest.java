@@ -141,9 +141,9 @@ class FlowControlTest {
         fleet.runLoad(0, 1);
 
         assertThat(outage.getSuccessRatio()).isGreaterThanOrEqualTo(0.999);
-        expectFailure(
-                "a busy gateway fails taps while it submits the backlog of a ledger outage",
-                () -> assertThat(draining.getSuccessRatio()).isGreaterThanOrEqualTo(0.99));
+        assertThat(draining.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
+        assertThat(fleet.fixture.gateways)
+                .allSatisfy(gateway -> assertThat(gateway.getStatus()).containsEntry("outbox_entries", 0));
     }
 
     /** A latency that no queue causes must not keep the terminals throttled. */

@@ -292,33 +292,36 @@ public final class LedgerBenchmark {
     }
 
     private void startQueries() {
+        List<Hash> lockIds = List.copyOf(activeLockIds);
         var queryClient = new LedgerClient(clientEnvironment, directory, Duration.ZERO);
         long[] partitionKeys = owners.stream()
                 .mapToLong(owner -> PartitionKey.compute(keys.networkId, 0, owner.getPublicKey()))
                 .toArray();
         repeatQuery(
                 Integer.getInteger("lookupRate", 0),
+                lockIds.size(),
                 indexes -> queryClient.getSpentRanges(
                         indexes.mapToObj(index -> new LockReference(
                                         partitionKeys[index % OWNER_COUNT],
-                                        activeLockIds.get(index).word0(),
-                                        activeLockIds.get(index).word1()))
+                                        lockIds.get(index).word0(),
+                                        lockIds.get(index).word1()))
                                 .toList(),
                         _ -> {}));
         repeatQuery(
                 Integer.getInteger("proofRate", 0),
-                indexes -> queryClient.proveLocks(
-                        0, indexes.mapToObj(activeLockIds::get).toList(), _ -> {}));
+                lockIds.size(),
+                indexes ->
+                        queryClient.proveLocks(0, indexes.mapToObj(lockIds::get).toList(), _ -> {}));
     }
 
     /** Passes {@code query} the indexes of random locks, {@code lockRate} of them a second. */
-    private void repeatQuery(int lockRate, Consumer<IntStream> query) {
+    private void repeatQuery(int lockRate, int indexLimit, Consumer<IntStream> query) {
         if (lockRate > 0) {
             int lockCount = LedgerMethods.MAX_LOCK_REFERENCES;
             clientEnvironment.execute(() ->
                     clientEnvironment.schedule(Duration.ofSeconds(lockCount).dividedBy(lockRate), () -> {
-                        repeatQuery(lockRate, query);
-                        query.accept(clientEnvironment.getRandom().ints(lockCount, 0, activeLockIds.size()));
+                        repeatQuery(lockRate, indexLimit, query);
+                        query.accept(clientEnvironment.getRandom().ints(lockCount, 0, indexLimit));
                     }));
         }
     }

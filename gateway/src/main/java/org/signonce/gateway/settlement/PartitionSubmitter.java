@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Submits the outbox entries of one ledger partition, oldest first. After a failure, one call at a time probes it.
  *
- * <p>A timeout or a refusal for overload halves the window of calls in flight, and each window of receipts adds one. While the window is
- * reduced, waiting entries are merged, because a backlog of small bundles costs the ledger far more than its certificates.
+ * <p>A timeout or a refusal for overload halves the window of calls in flight, and each window of receipts adds one. Entries that have
+ * waited are merged, because a backlog of small bundles costs the ledger far more than its certificates, and a {@link BacklogPacer} spaces them out.
  */
 final class PartitionSubmitter {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionSubmitter.class);
@@ -47,6 +47,7 @@ final class PartitionSubmitter {
     private final int partition;
     private final Listener listener;
     private final Backoff backoff;
+    private final BacklogPacer pacer;
     private final ArrayDeque<OutboxEntry> entries = new ArrayDeque<>();
     private double window = MAX_WINDOW;
     private int callCount;
@@ -67,10 +68,12 @@ final class PartitionSubmitter {
         this.partition = partition;
         this.listener = listener;
         this.backoff = new Backoff(Duration.ofMillis(20), Duration.ofMillis(500), environment.getRandom());
+        this.pacer = new BacklogPacer(environment, this::submitEntries);
     }
 
     void addEntry(OutboxEntry entry) {
         entries.addLast(entry);
+        pacer.recordNewEntry(entry.getPayloadBytes());
         submitEntries();
     }
 
@@ -80,16 +83,22 @@ final class PartitionSubmitter {
     }
 
     private void submitEntries() {
-        while (!isBackingOff && !entries.isEmpty() && callCount < (isFailing ? 1 : (int) window)) {
+        while (!isBackingOff && !pacer.isPaused() && !entries.isEmpty() && callCount < (isFailing ? 1 : (int) window)) {
             callCount++;
-            readPayloads(takeEntries(), new ArrayList<>());
+            List<OutboxEntry> taken = takeEntries();
+            Runnable onSending = entries.isEmpty()
+                    ? () -> {}
+                    : pacer.startPause(taken.stream()
+                            .mapToLong(OutboxEntry::getPayloadBytes)
+                            .sum());
+            readPayloads(taken, new ArrayList<>(), onSending);
         }
     }
 
     private List<OutboxEntry> takeEntries() {
         List<OutboxEntry> taken = new ArrayList<>(List.of(entries.removeFirst()));
         // A relay may read only the payments of its own committees.
-        long freeBytes = isFailing || router.isCutOff() || window >= MAX_WINDOW
+        long freeBytes = isFailing || router.isCutOff()
                 ? 0
                 : MAX_MERGED_BYTES - taken.getFirst().getPayloadBytes();
         while (!entries.isEmpty() && entries.getFirst().getPayloadBytes() <= freeBytes) {
@@ -99,25 +108,30 @@ final class PartitionSubmitter {
         return taken;
     }
 
-    private void readPayloads(List<OutboxEntry> taken, List<byte[]> payloads) {
+    private void readPayloads(List<OutboxEntry> taken, List<byte[]> payloads, Runnable onSending) {
         if (payloads.size() < taken.size()) {
             outbox.readPayload(
                     taken.get(payloads.size()),
                     payload -> {
                         payloads.add(payload);
-                        readPayloads(taken, payloads);
+                        readPayloads(taken, payloads, onSending);
                     },
                     () -> {
                         taken.remove(payloads.size());
-                        readPayloads(taken, payloads);
+                        readPayloads(taken, payloads, onSending);
                     });
         } else if (taken.isEmpty()) {
+            onSending.run();
             callCount--;
             submitEntries();
         } else if (taken.size() == 1) {
+            onSending.run();
             sendSubmission(taken, payloads, new Submission(payloads.getFirst(), List.of()));
         } else {
-            environment.offload(() -> mergeBundles(payloads), merged -> sendSubmission(taken, payloads, merged));
+            environment.offload(() -> mergeBundles(payloads), merged -> {
+                onSending.run();
+                sendSubmission(taken, payloads, merged);
+            });
         }
     }
 
