@@ -28,6 +28,7 @@ import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.GatewayMethods;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
@@ -148,7 +149,7 @@ final class WarmUpTraffic {
         Payment payment = wallets.signPayment(terminal);
         var request =
                 PaymentRequest.ofTerminal(terminal, payment, payment.spend().amount(), timeoutMillis);
-        gateways.submitPayments(gateway, List.of(request), (_, outcome) -> {
+        gateways.submitPaymentsWithAdvice(gateway, List.of(request), new AdviceSink(), (_, outcome) -> {
             if (!outcome.isAccepted()) {
                 var reversal = NamedReversal.ofCheckedSpend(
                         new ReversalRequest(terminal, payment), /* awaitsFinality= */ false);
@@ -197,6 +198,22 @@ final class WarmUpTraffic {
             if (--unansweredCount == 0) {
                 callback.accept(successCount);
             }
+        }
+    }
+
+    /** Asks for advice and weights, as an SDK terminal does, and discards them. */
+    private static final class AdviceSink implements GatewayClient.AdviceFollower {
+        @Override
+        public int getAdmitPercent() {
+            return AdvisedOutcomes.ADMIT_ALL;
+        }
+
+        @Override
+        public void recordAdvice(int admitPercent) {}
+
+        @Override
+        public Consumer<List<GatewayWeight>> findWeightListener() {
+            return _ -> {};
         }
     }
 }
