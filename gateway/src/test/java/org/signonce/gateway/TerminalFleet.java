@@ -3,7 +3,6 @@ package org.signonce.gateway;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -65,7 +64,7 @@ final class TerminalFleet {
         private final int durationSeconds;
         private int attemptedCount;
         private int acceptedCount;
-        private final LongSummaryStatistics latencyMillis = new LongSummaryStatistics();
+        private final List<Long> latenciesMillis = new ArrayList<>();
 
         private Interval(int durationSeconds) {
             this.durationSeconds = durationSeconds;
@@ -79,14 +78,24 @@ final class TerminalFleet {
             return (double) acceptedCount / durationSeconds;
         }
 
+        /** Returns the latency within which {@code share} of the accepted taps were decided. */
+        long getLatencyMillis(double share) {
+            return latenciesMillis.stream()
+                    .sorted()
+                    .skip((long) (share * Math.max(0, acceptedCount - 1)))
+                    .findFirst()
+                    .orElse(0L);
+        }
+
         @Override
         public String toString() {
-            return "%d of %d taps failed, mean %.0f ms, max %d ms"
+            return "%d of %d taps failed, p50 %d ms, p99 %d ms, max %d ms"
                     .formatted(
                             attemptedCount - acceptedCount,
                             attemptedCount,
-                            latencyMillis.getAverage(),
-                            latencyMillis.getMax());
+                            getLatencyMillis(0.5),
+                            getLatencyMillis(0.99),
+                            getLatencyMillis(1));
         }
     }
 
@@ -167,7 +176,7 @@ final class TerminalFleet {
         gate.host.submit(tap, payment, TAP_TIMEOUT, result -> {
             if (result.isAccepted()) {
                 startInterval.acceptedCount++;
-                startInterval.latencyMillis.accept(fixture.getNowMillis() - startMillis);
+                startInterval.latenciesMillis.add(fixture.getNowMillis() - startMillis);
             } else {
                 scheduleRetry(gateIndex, retryCount);
             }

@@ -14,7 +14,6 @@ import org.signonce.runtime.metrics.Metrics;
  * {@link CommitteeLoad} of each committee, whose rule decides which of them start.
  */
 public final class AdmissionControl {
-    private static final double WAIT_GAIN = 0.05;
     private static final int MAX_SUSPECT_PAYMENTS = 32;
 
     private final Environment environment;
@@ -23,15 +22,12 @@ public final class AdmissionControl {
     private final SuspectClients suspects = new SuspectClients();
     private final ClientLimiter suspectPayments = new ClientLimiter();
     private final ClientLimiter otherPayments = new ClientLimiter();
-
-    /** The time that requests spend in this machine's sockets and task queues. */
-    private double meanWaitMillis;
-
-    private long meanWaitExpiryMillis = Long.MIN_VALUE;
+    private final EventLoopLoad eventLoop;
 
     public AdmissionControl(Environment environment, GatewayConfig config) {
         this.environment = environment;
         this.config = config;
+        this.eventLoop = new EventLoopLoad(environment.getMonotonicMillis());
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge("signonce_gateway_payments_in_flight", "Admitted payments.", this::getInFlightCount);
         metrics.registerGauge(
@@ -43,7 +39,7 @@ public final class AdmissionControl {
     /** Returns the load of a registered committee. Committees share no guarantors, so each has its own capacity. */
     public CommitteeLoad getLoad(int committeeId) {
         return loadsByCommittee.computeIfAbsent(
-                committeeId, _ -> new CommitteeLoad(config, this::getMeanWaitMillis, environment.getMonotonicMillis()));
+                committeeId, _ -> new CommitteeLoad(config, eventLoop, environment.getMonotonicMillis()));
     }
 
     /**
@@ -52,16 +48,15 @@ public final class AdmissionControl {
      */
     public boolean tryAdmit(Permit permit, long nowMillis) {
         long waitMillis = nowMillis - permit.arrivalMillis;
-        meanWaitMillis += WAIT_GAIN * (Math.min(waitMillis, config.deadlineMillis()) - meanWaitMillis);
-        meanWaitExpiryMillis = nowMillis + config.deadlineMillis() / 3;
+        eventLoop.recordWait(nowMillis, Math.min(waitMillis, config.deadlineMillis()));
         permit.isSuspect = suspects.contains(permit);
         boolean isAdmitted = 2 * waitMillis <= permit.request.timeoutMillis()
                 && (permit.isSuspect
                         ? suspectPayments.tryAcquire(permit, MAX_SUSPECT_PAYMENTS)
                         : otherPayments.tryAcquire(permit, config.maxPaymentsInFlight()));
-        // Older requests are the backlog of a pause, which says nothing about the present demand.
+        // Without advice, older requests are the backlog of a pause, which says nothing about the present demand.
         permit.countsAsDemand = permit.request.credential() != null
-                && waitMillis < config.deadlineMillis()
+                && (waitMillis < config.deadlineMillis() || getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL)
                 && !permit.isRetry(config.deadlineMillis());
         if (permit.countsAsDemand) {
             CommitteeLoad load = getLoad(permit);
@@ -69,12 +64,17 @@ public final class AdmissionControl {
                     nowMillis,
                     permit.getTerminalFingerprint(),
                     permit.followedPercent,
-                    meanWaitMillis + load.getQueueingDelayMillis(nowMillis));
+                    load.getQueueingDelayMillis(nowMillis));
         }
         if (!isAdmitted) {
             recordOutcome(permit, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED));
         }
         return isAdmitted;
+    }
+
+    /** Notes a quorum of votes, in time or not. */
+    public void recordQuorum(Permit permit, long nowMillis) {
+        getLoad(permit).recordQuorum(permit, nowMillis);
     }
 
     /** Notes the outcome that the caller gets. */
@@ -98,11 +98,10 @@ public final class AdmissionControl {
 
     boolean isCongested(double maxDelayMillis) {
         long nowMillis = environment.getMonotonicMillis();
-        double waitMillis = getMeanWaitMillis();
         return getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL
                 || loadsByCommittee.values().stream()
-                        .anyMatch(load -> load.isLimiting(nowMillis)
-                                || waitMillis + load.getQueueingDelayMillis(nowMillis) > maxDelayMillis);
+                        .anyMatch(load ->
+                                load.isLimiting(nowMillis) || load.getMeasuredDelayMillis(nowMillis) > maxDelayMillis);
     }
 
     public int getInFlightCount() {
@@ -136,10 +135,6 @@ public final class AdmissionControl {
                 .filter(load -> load.advisor.isActive(nowMillis))
                 .mapToDouble(load -> load.advisor.getAcceptedPerSecond())
                 .sum();
-    }
-
-    private double getMeanWaitMillis() {
-        return environment.getMonotonicMillis() < meanWaitExpiryMillis ? meanWaitMillis : 0;
     }
 
     private CommitteeLoad getLoad(Permit permit) {

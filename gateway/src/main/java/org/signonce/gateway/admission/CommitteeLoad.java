@@ -3,26 +3,29 @@ package org.signonce.gateway.admission;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 
 /**
  * The admission rule for one committee: <em>a payment starts if its predicted latency fits into the time that it has left.</em> The
- * {@link LatencyModel} predicts it wherever the bottleneck is. See journal/decisions/admission-rule.md.
+ * {@link LatencyModel} predicts it from the vote rounds, in which the guarantors or this gateway's workers can be the bottleneck. After
+ * its quorum a payment waits for other gateways, which a refusal would not make faster. That time therefore counts only while this
+ * gateway's own event loop is saturated. See
+ * journal/decisions/admission-rule.md.
  */
 public final class CommitteeLoad {
     /** A delay of this share of the deadline shows a queue. */
     static final double MAX_QUEUEING_SHARE = 0.2;
 
-    /** The prediction is a mean. The rest of a payment's time is for the variance and for the reply. */
+    /** The rest of a payment's time is for the variance, the other gateways and the reply. */
     private static final double USABLE_TIME_SHARE = 0.7;
 
     /** At a mean latency of this share of the deadline, payments begin to miss it. */
     private static final double LATE_SHARE = 0.8;
 
-    /** A request's wait for this process repeats at each of a payment's later steps, before the model has measured that. */
-    private static final int EVENT_LOOP_STEPS = 6;
+    /** A request's wait for this process repeats at each of a payment's later steps. */
+    private static final int EVENT_LOOP_STEPS = 8;
 
     /** A batch that has run for this many deadlines waits for a lost message, and no longer counts as running. */
     private static final int ABANDONED_DEADLINES = 2;
@@ -57,8 +60,9 @@ public final class CommitteeLoad {
     static final class Batch {
         private final List<Permit> permits = new ArrayList<>();
         private final long startMillis;
-        private int unfinishedCount;
-        private int runningCountAtStart;
+        private int votingCount;
+        private int votingCountAtStart;
+        private int storingCountAtStart;
         private boolean isAbandoned;
 
         private Batch(long startMillis) {
@@ -69,24 +73,29 @@ public final class CommitteeLoad {
     final LoadAdvisor advisor;
 
     private final GatewayConfig config;
-    private final DoubleSupplier arrivalWaitMillis;
-    private final LatencyModel model = new LatencyModel();
-    private final ClientLimiter runningPayments = new ClientLimiter();
+    private final EventLoopLoad eventLoop;
+
+    /** From a payment's start to its quorum. */
+    private final LatencyModel voteModel = new LatencyModel();
+
+    /** From a payment's start to its end. */
+    private final LatencyModel paymentModel = new LatencyModel();
+
+    private final ClientLimiter votingPayments = new ClientLimiter();
     private final ArrayDeque<Batch> runningBatches = new ArrayDeque<>();
+    private int storingCount;
     private double meanTimeoutMillis;
     private long lastBatchMillis;
-    private long lastSampleMillis;
     private long modelExpiryMillis = Long.MIN_VALUE;
     private long limitingUntilMillis = Long.MIN_VALUE;
     private long dominatedUntilMillis = Long.MIN_VALUE;
     private long tapsUntilMillis = Long.MIN_VALUE;
 
-    CommitteeLoad(GatewayConfig config, DoubleSupplier arrivalWaitMillis, long nowMillis) {
+    CommitteeLoad(GatewayConfig config, EventLoopLoad eventLoop, long nowMillis) {
         this.config = config;
         this.lastBatchMillis = nowMillis;
-        this.lastSampleMillis = nowMillis - config.deadlineMillis();
         this.meanTimeoutMillis = config.deadlineMillis();
-        this.arrivalWaitMillis = arrivalWaitMillis;
+        this.eventLoop = eventLoop;
         this.advisor = new LoadAdvisor(nowMillis);
     }
 
@@ -96,44 +105,32 @@ public final class CommitteeLoad {
      */
     public <T> Selection<T> selectPayments(List<T> waiting, Function<T, Permit> getPermit, long nowMillis) {
         // Without a queue, the throughput is the demand and not the capacity, so the prediction would be too high.
-        double loopWaitMillis = EVENT_LOOP_STEPS * arrivalWaitMillis.getAsDouble();
         removeEndedBatches(nowMillis);
         long oldestAgeMillis = computeOldestAgeMillis(nowMillis);
-        double excessAgeMillis =
-                (double) oldestAgeMillis - (double) Math.min(model.getMinLatencyMillis(), config.deadlineMillis() / 3);
+        double excessAgeMillis = (double) oldestAgeMillis
+                - (double) Math.min(voteModel.getMinLatencyMillis(), config.deadlineMillis() / 3);
         boolean hasQueue = isLimiting(nowMillis)
-                || Math.max(loopWaitMillis, excessAgeMillis) > MAX_QUEUEING_SHARE * config.deadlineMillis();
-        if (nowMillis - lastSampleMillis < config.deadlineMillis() / 3) {
-            // A process that its host stops at intervals makes requests wait, but not at every step.
-            loopWaitMillis = Math.min(loopWaitMillis, model.getMeanLatencyMillis());
-        }
-        double minLatencyMillis = nowMillis < modelExpiryMillis
-                ? Math.min((double) model.getMinLatencyMillis(), USABLE_TIME_SHARE * config.deadlineMillis())
-                : 0;
-        double minWaitingMillis = Math.max(model.getMeanLatencyMillis(), 2 * MAX_INTERVAL_SHARE * meanTimeoutMillis);
+                || eventLoop.isSaturated(nowMillis)
+                || excessAgeMillis > MAX_QUEUEING_SHARE * config.deadlineMillis();
+        double minLatencyMillis = computeMinLatencyMillis(nowMillis);
+        double minWaitingMillis =
+                Math.max(selectModel(nowMillis).getMeanLatencyMillis(), 2 * MAX_INTERVAL_SHARE * meanTimeoutMillis);
         var selection = new Selection<T>(new ArrayList<>(waiting.size()), new ArrayList<>(), new ArrayList<>());
         var batch = new Batch(nowMillis);
-        int earlierCount = runningPayments.getTotalCount();
+        int earlierCount = votingPayments.getTotalCount();
         for (T payment : waiting) {
             Permit permit = getPermit.apply(payment);
             long remainingMillis = permit.deadlineMillis - nowMillis;
             if (permit.request.timeoutMillis() <= config.deadlineMillis()) {
                 tapsUntilMillis = nowMillis + TAP_MEMORY_MILLIS;
             }
-            int limit = hasQueue
-                    ? computeLimit(
-                            loopWaitMillis > USABLE_TIME_SHARE * remainingMillis
-                                    ? remainingMillis / EVENT_LOOP_STEPS
-                                    : remainingMillis,
-                            earlierCount,
-                            nowMillis)
-                    : Integer.MAX_VALUE;
-            if (nowMillis < dominatedUntilMillis && !runningPayments.isDominant(permit)) {
+            int limit = hasQueue ? computeLimit(remainingMillis, earlierCount, nowMillis) : Integer.MAX_VALUE;
+            if (nowMillis < dominatedUntilMillis && !votingPayments.isDominant(permit)) {
                 limit = (int) (MINORITY_LIMIT_FACTOR * limit);
             }
             if (remainingMillis <= minLatencyMillis) {
                 selection.refused.add(payment);
-            } else if (runningPayments.tryAcquire(permit, limit)) {
+            } else if (votingPayments.tryAcquire(permit, limit)) {
                 permit.batch = batch;
                 batch.permits.add(permit);
                 selection.started.add(payment);
@@ -141,12 +138,13 @@ public final class CommitteeLoad {
                 limitingUntilMillis = permit.isRetry(config.deadlineMillis())
                         ? limitingUntilMillis
                         : nowMillis + config.deadlineMillis();
-                dominatedUntilMillis = runningPayments.isDominant(permit) ? limitingUntilMillis : dominatedUntilMillis;
+                dominatedUntilMillis = votingPayments.isDominant(permit) ? limitingUntilMillis : dominatedUntilMillis;
                 (remainingMillis <= minWaitingMillis ? selection.refused : selection.waiting).add(payment);
             }
         }
-        batch.unfinishedCount = batch.permits.size();
-        batch.runningCountAtStart = runningPayments.getTotalCount();
+        batch.votingCount = batch.permits.size();
+        batch.votingCountAtStart = votingPayments.getTotalCount();
+        batch.storingCountAtStart = storingCount;
         runningBatches.addLast(batch);
         lastBatchMillis = nowMillis;
         return selection;
@@ -162,7 +160,7 @@ public final class CommitteeLoad {
         double maxMicros = 1_000 * MAX_INTERVAL_SHARE * meanTimeoutMillis;
         if (!isLimiting(nowMillis)) {
             maxMicros = Math.min(maxMicros, costMicros);
-        } else if (model.getMeanLatencyMillis() > config.deadlineMillis()) {
+        } else if (selectModel(nowMillis).getMeanLatencyMillis() > config.deadlineMillis()) {
             // The fixed costs alone may exceed the capacity.
             maxMicros *= 2;
         }
@@ -178,9 +176,40 @@ public final class CommitteeLoad {
         return nowMillis < limitingUntilMillis;
     }
 
-    /** Returns the part of the payments' mean latency that exceeds the lowest one. */
+    /** Returns the part of a payment's latency that fewer payments would remove. */
     double getQueueingDelayMillis(long nowMillis) {
-        return nowMillis < modelExpiryMillis ? model.getMeanLatencyMillis() - model.getMinLatencyMillis() : 0;
+        // The advice keeps the event loop just below saturation.
+        boolean isLoopBusy = eventLoop.isBusy(nowMillis) || advisor.getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
+        return getVoteDelayMillis(nowMillis)
+                + (isLoopBusy ? EVENT_LOOP_STEPS * eventLoop.getMeanWaitMillis(nowMillis) : 0);
+    }
+
+    /** Returns the queueing delay that payments have had. Unlike {@link #getQueueingDelayMillis}, it predicts nothing. */
+    double getMeasuredDelayMillis(long nowMillis) {
+        if (!eventLoop.isBusy(nowMillis)) {
+            return getVoteDelayMillis(nowMillis);
+        }
+        double excessMillis = nowMillis < modelExpiryMillis
+                ? Math.max(0, paymentModel.getMeanLatencyMillis() - paymentModel.getMinLatencyMillis())
+                : 0;
+        return eventLoop.getMeanWaitMillis(nowMillis) + excessMillis;
+    }
+
+    /** Returns the delay that no recent vote round has avoided. */
+    private double getVoteDelayMillis(long nowMillis) {
+        return nowMillis < modelExpiryMillis
+                ? Math.max(0, voteModel.getStandingLatencyMillis(nowMillis) - voteModel.getMinLatencyMillis())
+                : 0;
+    }
+
+    void recordQuorum(Permit permit, long nowMillis) {
+        Batch batch = permit.batch;
+        if (batch != null && !permit.isCertified) {
+            permit.isCertified = true;
+            recordLatency(voteModel, batch, batch.votingCountAtStart, nowMillis);
+            stopVoting(permit, batch);
+            storingCount++;
+        }
     }
 
     void finishPayment(Permit permit, long nowMillis) {
@@ -188,30 +217,56 @@ public final class CommitteeLoad {
         if (batch == null) {
             return;
         }
-        long maxLatencyMillis = (long) ABANDONED_DEADLINES * config.deadlineMillis();
-        int timeoutMillis = Math.min(permit.request.timeoutMillis(), config.deadlineMillis());
         if (permit.isCertified) {
-            model.recordPayment(
-                    nowMillis,
-                    Math.min(nowMillis - batch.startMillis, maxLatencyMillis),
-                    batch.runningCountAtStart,
-                    LATE_SHARE * meanTimeoutMillis);
-            lastSampleMillis = nowMillis;
-            modelExpiryMillis = nowMillis + maxLatencyMillis;
+            recordLatency(paymentModel, batch, batch.votingCountAtStart + batch.storingCountAtStart, nowMillis);
+            storingCount--;
+        } else {
+            stopVoting(permit, batch);
         }
         if (!permit.isRetry(config.deadlineMillis())) {
+            int timeoutMillis = Math.min(permit.request.timeoutMillis(), config.deadlineMillis());
             meanTimeoutMillis += TIMEOUT_GAIN * (timeoutMillis - meanTimeoutMillis);
         }
         permit.batch = null;
+    }
+
+    private void recordLatency(LatencyModel model, Batch batch, int runningCount, long nowMillis) {
+        long maxLatencyMillis = (long) ABANDONED_DEADLINES * config.deadlineMillis();
+        model.recordPayment(
+                nowMillis,
+                Math.min(nowMillis - batch.startMillis, maxLatencyMillis),
+                runningCount,
+                LATE_SHARE * meanTimeoutMillis);
+        modelExpiryMillis = nowMillis + maxLatencyMillis;
+    }
+
+    private void stopVoting(Permit permit, Batch batch) {
         if (!batch.isAbandoned) {
-            runningPayments.release(permit);
+            votingPayments.release(permit);
         }
-        if (--batch.unfinishedCount == 0) {
+        if (--batch.votingCount == 0) {
             batch.permits.clear();
         }
     }
 
+    /** Returns the time that a payment needs at least. The cap and the expiry let payments start that can lower it. */
+    private double computeMinLatencyMillis(long nowMillis) {
+        long latencyMillis = eventLoop.isSaturated(nowMillis)
+                ? paymentModel.getStandingLatencyMillis(nowMillis)
+                : paymentModel.getMinLatencyMillis();
+        return nowMillis < modelExpiryMillis && latencyMillis != Long.MAX_VALUE
+                ? Math.min((double) latencyMillis, USABLE_TIME_SHARE * config.deadlineMillis())
+                : 0;
+    }
+
+    /** Returns the model of the stages that the bottleneck can delay. A saturated event loop delays all of them. */
+    private LatencyModel selectModel(long nowMillis) {
+        return eventLoop.isSaturated(nowMillis) ? paymentModel : voteModel;
+    }
+
+    /** Returns the number of voting payments below which one with {@code remainingMillis} may start. */
     private int computeLimit(long remainingMillis, int earlierCount, long nowMillis) {
+        LatencyModel model = selectModel(nowMillis);
         long usableMillis =
                 nowMillis < tapsUntilMillis ? Math.min(remainingMillis, config.deadlineMillis()) : remainingMillis;
         int limit = model.predictRunningCount(USABLE_TIME_SHARE * usableMillis);
@@ -226,14 +281,15 @@ public final class CommitteeLoad {
             // On a starved network even the least number of payments can be too many.
             minLimit = Math.ceilDiv(minLimit, STARVED_DIVISOR);
         }
-        return Math.max(minLimit, Math.min(limit, earlierCount + maxBatchSize));
+        int otherCount = eventLoop.isSaturated(nowMillis) ? storingCount : 0;
+        return Math.min(Math.max(minLimit, limit) - otherCount, Math.max(minLimit, earlierCount + maxBatchSize));
     }
 
     /** Returns the age of the oldest running payment after the {@link #STRAGGLER_SHARE}. */
     private long computeOldestAgeMillis(long nowMillis) {
-        int stragglerCount = (int) (STRAGGLER_SHARE * runningPayments.getTotalCount());
+        int stragglerCount = (int) (STRAGGLER_SHARE * votingPayments.getTotalCount());
         for (Batch batch : runningBatches) {
-            stragglerCount -= batch.unfinishedCount;
+            stragglerCount -= batch.votingCount;
             if (stragglerCount < 0) {
                 return nowMillis - batch.startMillis;
             }
@@ -246,11 +302,13 @@ public final class CommitteeLoad {
         while (!runningBatches.isEmpty()) {
             Batch batch = runningBatches.getFirst();
             long ageMillis = nowMillis - batch.startMillis;
-            if (batch.unfinishedCount > 0 && ageMillis < (long) ABANDONED_DEADLINES * config.deadlineMillis()) {
+            if (batch.votingCount > 0 && ageMillis < (long) ABANDONED_DEADLINES * config.deadlineMillis()) {
                 return;
             }
             runningBatches.removeFirst().isAbandoned = true;
-            batch.permits.stream().filter(permit -> permit.batch != null).forEach(runningPayments::release);
+            batch.permits.stream()
+                    .filter(permit -> permit.batch != null && !permit.isCertified)
+                    .forEach(votingPayments::release);
         }
     }
 }

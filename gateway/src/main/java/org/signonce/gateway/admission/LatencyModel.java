@@ -1,17 +1,27 @@
 package org.signonce.gateway.admission;
 
 /**
- * Predicts a committee's latency from the number of running payments, by Little's law. The means cover about the last round trip, so the
- * first payments after a stall replace those that it delayed.
+ * Predicts the latency of some stages from the number of payments in them, by Little's law. The means cover about the last round trip, so
+ * the first payments after a stall replace those that it delayed.
+ *
+ * <p>A lack of capacity delays every payment, whereas a stall, a slow operator or a host that withholds CPU time lets some pass. As in CoDel
+ * (RFC 8289), the fastest recent payment therefore decides whether there is a queue.
  */
 final class LatencyModel {
+    /** A delay that no sample has avoided for one to two of these periods is a standing queue. */
+    private static final long STANDING_PERIOD_MILLIS = 100;
+
     /** Keeps a few payments at a low rate from deciding the means. */
     private static final double MAX_GAIN = 0.25;
 
     /** While payments are in time, a lower throughput replaces a higher one over this time. A short stall then limits nothing. */
     private static final double THROUGHPUT_DECAY_MILLIS = 1_000;
 
+    /** A payment that takes at most this long proves that those before it formed no queue, whatever delays the others. */
+    private static final double PROMPT_LATENCY_MILLIS = 120;
+
     private final LatencyFloor floor = new LatencyFloor();
+    private final RecentMinimum standingLatency = new RecentMinimum(STANDING_PERIOD_MILLIS);
     private double meanLatencyMillis;
     private double meanRunningCount;
     private double paymentsPerMillisecond;
@@ -22,16 +32,23 @@ final class LatencyModel {
      * @param lateLatencyMillis the mean latency above which the predicted throughput falls at once
      */
     void recordPayment(long nowMillis, long latencyMillis, int runningCount, double lateLatencyMillis) {
+        floor.recordLatency(nowMillis, latencyMillis);
+        standingLatency.recordSample(nowMillis, latencyMillis);
         double gain = meanRunningCount == 0 ? 1 : Math.min(MAX_GAIN, 2.0 / runningCount);
         meanLatencyMillis += gain * (latencyMillis - meanLatencyMillis);
         meanRunningCount += gain * (runningCount - meanRunningCount);
         double retainedShare = meanLatencyMillis > lateLatencyMillis
                 ? 0
                 : 1 - Math.min(1, (nowMillis - lastSampleMillis) / THROUGHPUT_DECAY_MILLIS);
-        paymentsPerMillisecond =
-                Math.max(meanRunningCount / Math.max(1, meanLatencyMillis), retainedShare * paymentsPerMillisecond);
+        double sample = Math.max(
+                meanRunningCount / Math.max(1, meanLatencyMillis),
+                latencyMillis <= PROMPT_LATENCY_MILLIS ? runningCount / PROMPT_LATENCY_MILLIS : 0);
+        paymentsPerMillisecond = Math.max(sample, retainedShare * paymentsPerMillisecond);
         lastSampleMillis = nowMillis;
-        floor.recordLatency(nowMillis, latencyMillis);
+    }
+
+    double getMeanLatencyMillis() {
+        return meanLatencyMillis;
     }
 
     /** Returns the number of running payments at which the predicted latency is {@code latencyMillis}. */
@@ -39,8 +56,9 @@ final class LatencyModel {
         return (int) (paymentsPerMillisecond * latencyMillis);
     }
 
-    double getMeanLatencyMillis() {
-        return meanLatencyMillis;
+    /** Returns the latency that even the fastest recent payment had, or else the last mean. */
+    long getStandingLatencyMillis(long nowMillis) {
+        return standingLatency.getMillis(nowMillis, (long) meanLatencyMillis);
     }
 
     /** Returns the latency without queues, which distance sets, or {@link Long#MAX_VALUE} before the first sample. */

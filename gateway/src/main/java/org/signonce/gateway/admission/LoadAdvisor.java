@@ -19,6 +19,9 @@ final class LoadAdvisor {
     private static final double USUAL_DEMAND_GAIN = 0.15;
     private static final double CAPACITY_DECAY_GAIN = 0.03;
 
+    /** A queue that does not drain shows that the probe has passed the capacity. */
+    private static final double OVERSHOOT_GAIN = 0.05;
+
     /** Failures for this many periods show a lack of capacity. */
     private static final int ONSET_PERIODS = 5;
 
@@ -37,17 +40,25 @@ final class LoadAdvisor {
     /** Retries raise the demand by less than this factor, so a larger rise needs advice at once. */
     private static final double SURGE_FACTOR = 3;
 
+    /**
+     * The queue of a stall is longest at its end, so one that has new peaks in three periods, and this delay, needs advice at once. A gateway that waits for failures
+     * can fall so far behind that no terminal still waits for its replies.
+     */
+    private static final double SURGE_DELAY_MILLIS = 250;
+
     /** From this queueing delay the throughput is the capacity. The advice steers towards it, and so fails no payment. */
     private static final double TARGET_DELAY_MILLIS = 50;
 
-    /** The target rises with each period without failures, so that a delay which no load causes ends the advice too. */
-    private static final double TARGET_DELAY_STEP_MILLIS = 0.4;
+    /** An excess that outlasts this many periods of advice is not the load's. It then joins the base delay, a step in each period. */
+    private static final int MAX_DRAIN_PERIODS = 15;
+
+    private static final double BASE_DELAY_STEP_MILLIS = 4;
 
     /** An excess over the target delay drains in this time, which exceeds the time in which terminals hear the advice. */
-    private static final double DRAIN_MILLIS = 800;
+    private static final double DRAIN_MILLIS = 700;
 
     /** In the nth period without a queue, the capacity grows by up to n times this share, which probes for a higher one. */
-    private static final double PROBE_STEP = 0.003;
+    private static final double PROBE_STEP = 0.02;
 
     /** The capacity grows only while the throughput has reached this share of it, so the probe waits for the terminals. */
     private static final double MIN_PROBING_SHARE = 0.8;
@@ -72,6 +83,7 @@ final class LoadAdvisor {
 
     private long periodStartMillis;
     private double inverseShareSum;
+    private double delaySumMillis;
     private int arrivalCount;
     private int acceptedCount;
 
@@ -85,13 +97,17 @@ final class LoadAdvisor {
     private double capacity;
     private double saturatedThroughput;
 
+    private double peakDelayMillis;
+    private long peakExpiryMillis = Long.MIN_VALUE;
+    private int growingPeriodCount;
     private long lastStallMillis;
     private long adviceStartMillis;
     private long outageTimeoutsUntilMillis = Long.MIN_VALUE;
     private int failingPeriodCount;
     private int outagePeriodCount;
     private int minSharePeriodCount;
-    private int cleanPeriodCount;
+    private int excessPeriodCount;
+    private double baseDelayMillis;
     private int unsaturatedPeriodCount;
     private double share = 1;
 
@@ -102,8 +118,9 @@ final class LoadAdvisor {
     /** {@code followedPercent} is the share of its taps that the terminal took when it sent this one, or 0 if it states none. */
     void recordArrival(long nowMillis, long terminalFingerprint, int followedPercent, double queueingDelayMillis) {
         if (nowMillis - periodStartMillis >= PERIOD_MILLIS) {
-            finishPeriod(nowMillis, queueingDelayMillis);
+            finishPeriod(nowMillis, delaySumMillis / Math.max(1, arrivalCount));
         }
+        delaySumMillis += queueingDelayMillis;
         arrivalCount++;
         if (countedTerminals.add(terminalFingerprint)) {
             // A terminal that takes every tap although it had time to hear the advice counts as a follower, so the
@@ -171,27 +188,33 @@ final class LoadAdvisor {
         refusedTerminals.clear();
         failedTerminals.clear();
         inverseShareSum = 0;
+        delaySumMillis = 0;
         arrivalCount = 0;
         ignoredCount = 0;
         acceptedCount = 0;
     }
 
     private void updateShare(long nowMillis, double queueingDelayMillis) {
-        // Fewer taps would not save the payments that a slow node times out. They only help if most payments fail.
-        boolean countsTimeouts = failedTerminals.size() > acceptedCount && nowMillis >= outageTimeoutsUntilMillis;
+        // Fewer taps would not save the payments that a slow node times out. They only help if most payments fail, in a
+        // queue or an outage.
+        boolean countsTimeouts = failedTerminals.size() > acceptedCount
+                && (acceptedCount == 0 || queueingDelayMillis > TARGET_DELAY_MILLIS)
+                && nowMillis >= outageTimeoutsUntilMillis;
         int failedCount = (countsTimeouts ? failedTerminals : refusedTerminals).size();
         boolean isFailing = failedCount > 1 + NEGLIGIBLE_FAILURE_RATIO * acceptedCount;
         // An overload has single periods without failures.
         failingPeriodCount = Math.clamp(failingPeriodCount + (isFailing ? 1 : -1), 0, STALL_ONSET_PERIODS);
-        // While the load is high, timeouts show that the target delay has risen too far for the variance of the
-        // latency.
-        boolean hasTimeouts =
-                failedTerminals.size() > 1 + NEGLIGIBLE_FAILURE_RATIO * acceptedCount && throughput > usualDemand / 2;
-        cleanPeriodCount = isFailing || hasTimeouts || share == 1 ? 0 : cleanPeriodCount + 1;
         boolean followsStall = nowMillis - lastStallMillis < 2 * STALL_ONSET_PERIODS * PERIOD_MILLIS;
+        growingPeriodCount =
+                queueingDelayMillis > Math.max(peakDelayMillis, TARGET_DELAY_MILLIS) ? growingPeriodCount + 1 : 0;
+        if (queueingDelayMillis > peakDelayMillis || nowMillis >= peakExpiryMillis) {
+            peakDelayMillis = queueingDelayMillis;
+            peakExpiryMillis = nowMillis + STALL_ONSET_PERIODS * PERIOD_MILLIS;
+        }
         boolean lacksCapacity = demand > SURGE_FACTOR * usualDemand
                 || failingPeriodCount >= (followsStall ? STALL_ONSET_PERIODS : ONSET_PERIODS);
-        if (share == 1 && !(isFailing && lacksCapacity)) {
+        boolean isQueueSurging = growingPeriodCount > 2 && queueingDelayMillis > SURGE_DELAY_MILLIS;
+        if (share == 1 && !(isFailing && lacksCapacity) && !isQueueSurging) {
             if (failingPeriodCount == 0 && throughput > demand / 2) {
                 usualDemand += USUAL_DEMAND_GAIN * (throughput - usualDemand);
             }
@@ -211,11 +234,17 @@ final class LoadAdvisor {
     }
 
     private void adviseShare(boolean isFailing, double queueingDelayMillis) {
-        double excessDelayMillis =
-                queueingDelayMillis - TARGET_DELAY_MILLIS - TARGET_DELAY_STEP_MILLIS * cleanPeriodCount;
+        baseDelayMillis = Math.min(
+                queueingDelayMillis,
+                baseDelayMillis + (excessPeriodCount > MAX_DRAIN_PERIODS ? BASE_DELAY_STEP_MILLIS : 0));
+        double excessDelayMillis = queueingDelayMillis - baseDelayMillis - TARGET_DELAY_MILLIS;
+        excessPeriodCount = !isFailing && excessDelayMillis > 0 ? excessPeriodCount + 1 : 0;
         double targetCount;
         if (isFailing || excessDelayMillis > 0) {
             followThroughput();
+            if (excessPeriodCount > 1 && throughput < capacity) {
+                capacity += OVERSHOOT_GAIN * (throughput - capacity);
+            }
             unsaturatedPeriodCount = 0;
             saturatedThroughput = throughput;
             targetCount =
@@ -228,7 +257,8 @@ final class LoadAdvisor {
                     : 1 / NEAR_SATURATION_FACTOR;
             if (throughput + PRIOR_COUNT > minProbingShare * capacity) {
                 unsaturatedPeriodCount++;
-                capacity = Math.max(throughput, capacity * (1 + PROBE_STEP * unsaturatedPeriodCount * headroom));
+                capacity = Math.max(
+                        throughput, capacity * (1 + PROBE_STEP * unsaturatedPeriodCount * headroom * headroom));
             }
             targetCount = capacity;
         }

@@ -15,11 +15,11 @@ public final class Permit {
     /** Whether the client was one of the {@link SuspectClients} at admission. */
     boolean isSuspect;
 
-    /** Set while the payment counts as running in its committee. */
+    /** Set while the payment is in a batch. */
     CommitteeLoad.@Nullable Batch batch;
 
-    boolean countsAsDemand;
     boolean isCertified;
+    boolean countsAsDemand;
 
     /**
      * @param connectionId distinguishes callers that have no credential
@@ -33,11 +33,6 @@ public final class Permit {
         this.followedPercent = followedPercent;
         this.arrivalMillis = arrivalMillis;
         this.deadlineMillis = deadlineMillis;
-    }
-
-    /** Notes a quorum of votes, in time or not. Only then does the payment's latency measure the capacity. */
-    public void markCertified() {
-        isCertified = true;
     }
 
     /** A retry or a hedge comes with less than half of {@code tapDeadlineMillis}. Its failure says nothing about the capacity. */

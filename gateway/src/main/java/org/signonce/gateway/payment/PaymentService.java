@@ -298,7 +298,7 @@ public final class PaymentService {
         for (CollectionResult<PaymentAttempt> result : decided) {
             PaymentAttempt attempt = result.request();
             if (result instanceof CollectionResult.Certified<PaymentAttempt>) {
-                attempt.permit.markCertified();
+                admission.recordQuorum(attempt.permit, nowMillis);
             }
             if (attempt.getOutcome() != null || nowMillis >= attempt.deadlineMillis) {
                 finishAttempt(attempt, attempt.getTimeoutOutcome(), nowMillis);

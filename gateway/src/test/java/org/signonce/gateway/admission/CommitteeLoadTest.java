@@ -14,9 +14,8 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 class CommitteeLoadTest {
     private final AdmissionFixture fixture = new AdmissionFixture();
     private final GatewayCredential merchant = fixture.createMerchant();
-    private int arrivalWaitMillis;
-    private final CommitteeLoad load =
-            new CommitteeLoad(GatewayConfig.DEFAULTS, () -> arrivalWaitMillis, fixture.getNowMillis());
+    private final EventLoopLoad eventLoop = new EventLoopLoad(fixture.getNowMillis());
+    private final CommitteeLoad load = new CommitteeLoad(GatewayConfig.DEFAULTS, eventLoop, fixture.getNowMillis());
 
     @Test
     void startsAnyBurstInArrivalOrderWhileNoQueueExists() {
@@ -67,9 +66,34 @@ class CommitteeLoadTest {
     @Test
     void waitForTheProcessHoldsNothingBackWhilePaymentsAreInTime() {
         runBatch(1_000, 110);
-        arrivalWaitMillis = 45;
+        for (int waitMillis = 90; waitMillis > 0; waitMillis--) {
+            eventLoop.recordWait(fixture.getNowMillis(), waitMillis);
+        }
 
         assertThat(selectPayments(createPermits(800, 300)).started()).hasSize(800);
+    }
+
+    /** The peers take 200 ms, so the whole latency exceeds the usable part of the deadline. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "20, false"})
+    void timeAfterTheQuorumLimitsOnlyASaturatedEventLoop(int waitMillis, boolean startsAll) {
+        List<List<Permit>> batches = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            eventLoop.recordWait(fixture.getNowMillis(), waitMillis);
+            batches.add(selectPayments(createPermits(100, 300)).started());
+            fixture.runMillis(20);
+            // One round in five outlasts the others by 80 ms.
+            for (int age : new int[] {1, 5}) {
+                if (index >= age && (age == 5 || (index - age) % 5 != 0)) {
+                    batches.get(index - age).forEach(permit -> load.recordQuorum(permit, fixture.getNowMillis()));
+                }
+            }
+            if (index >= 11) {
+                batches.get(index - 11).forEach(permit -> load.finishPayment(permit, fixture.getNowMillis()));
+            }
+        }
+
+        assertThat(batches.stream().allMatch(batch -> batch.size() == 100)).isEqualTo(startsAll);
     }
 
     @Test
@@ -137,6 +161,7 @@ class CommitteeLoadTest {
     void batchIntervalGrowsWithTheVotesAndTheQueueButNotWithTheDistance(
             int voteCount, int minLatencyMillis, int latencyMillis, int expectedMillis) {
         runBatch(100, minLatencyMillis);
+        fixture.runMillis(200);
         runBatch(100, latencyMillis);
 
         assertThat(load.computeBatchIntervalMicros(voteCount, fixture.getNowMillis()))
@@ -147,7 +172,7 @@ class CommitteeLoadTest {
         List<Permit> started = selectPayments(createPermits(paymentCount, 300)).started();
         fixture.runMillis(latencyMillis);
         for (Permit permit : started) {
-            permit.markCertified();
+            load.recordQuorum(permit, fixture.getNowMillis());
             load.finishPayment(permit, fixture.getNowMillis());
         }
     }
