@@ -11,6 +11,13 @@ const MAX_BATCH_SIZE = 128;
 const MAX_BATCH_PAYMENT_BYTES = 128 << 10;
 const FIRST_DELAY_MILLIS = 250;
 const MAX_DELAY_MILLIS = 2_000;
+/** A gateway that answers `overloaded` only after this time has submitted the reversals, and the ledger is slow. */
+const SLOW_LEDGER_MILLIS = 1_500;
+
+/** Returns the most time between two requests while taps keep failing. It grows with the deadline of a return, which is two batches. */
+function computeRequestIntervalMillis(batchIntervalMillis: bigint): number {
+  return Math.min(Number(batchIntervalMillis) / 6, 5_000);
+}
 
 function isFinalReversal(outcome: SettlementOutcome | undefined): boolean {
   // An expired API key says nothing about a payment that was sent with an earlier, valid one.
@@ -37,6 +44,8 @@ export class ReversalQueue {
   readonly #unsentPayments = new Set<Payment>();
   #isRunning = false;
   #isStopped = false;
+  /** The first reversal after a pause is sent at once, and the following ones share requests. */
+  #nextRequestMillis = 0;
   /** The error that stopped the queue, which only a failed store causes. */
   failure: unknown;
 
@@ -69,7 +78,8 @@ export class ReversalQueue {
     let isGatewayOutdated = false;
     for (let failureCount = 0; this.#payments.size > 0;) {
       if (failureCount > 0 || this.#payments.size < MAX_BATCH_SIZE) {
-        await sleepInBackground(computeBackoffMillis(failureCount, FIRST_DELAY_MILLIS, MAX_DELAY_MILLIS));
+        const backoffMillis = computeBackoffMillis(failureCount, FIRST_DELAY_MILLIS, MAX_DELAY_MILLIS);
+        await sleepInBackground(Math.max(backoffMillis, this.#nextRequestMillis - performance.now()));
       }
       if (this.#isStopped) return;
       const batch = this.#selectBatch(failureCount > 0);
@@ -79,18 +89,25 @@ export class ReversalQueue {
       const gateway: Endpoint = isGatewayOutdated
         ? router.selectAmongAll(spend, failedGateways)
         : router.selectNextGateway(spend, failedGateways);
+      const startMillis = performance.now();
       const outcomes = await this.gateways.reversePayments(gateway, this.credential, batch).catch((error) => {
         if (error instanceof CallError) return [];
         throw error;
       });
       const reversed = batch.filter((_, index) => isFinalReversal(outcomes[index]));
       const hasFailed = batch.some((_, index) => isGatewayFailure(outcomes[index]));
-      if (hasFailed || reversed.length === 0) failedGateways.push(gateway);
+      // Smaller batches or another gateway would only delay or repeat the reversals that wait for a slow ledger.
+      const hasProgress = reversed.length > 0 || (!hasFailed && performance.now() - startMillis >= SLOW_LEDGER_MILLIS);
+      if (hasFailed || !hasProgress) failedGateways.push(gateway);
+      if (reversed.length > 0) {
+        const intervalMillis = computeRequestIntervalMillis(this.gateways.network.batchIntervalMillis);
+        this.#nextRequestMillis = startMillis + intervalMillis * (0.5 + Math.random() / 2);
+      }
       isGatewayOutdated ||= outcomes.some(indicatesOutdatedGateway);
       if (this.#isStopped) return;
       await this.onReversed(reversed);
       for (const payment of reversed) this.#payments.delete(payment);
-      failureCount = reversed.length > 0 ? 0 : failureCount + 1;
+      failureCount = hasProgress ? 0 : failureCount + 1;
     }
     this.#isRunning = false;
   }

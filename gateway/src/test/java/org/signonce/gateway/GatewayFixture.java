@@ -89,6 +89,7 @@ public final class GatewayFixture {
     /** While false, each gateway serves what it receives, so that a test can have two groups work on one spend. */
     boolean takesForwards;
 
+    private final long batchIntervalMillis;
     private GatewayConfig config;
 
     /** A lock, and the offset of its next payment. */
@@ -178,6 +179,16 @@ public final class GatewayFixture {
     }
 
     GatewayFixture(long seed, Map<String, Object> configOverrides, int groupCount, TestNetwork keys) {
+        this(seed, configOverrides, groupCount, keys, BATCH_INTERVAL_MILLIS);
+    }
+
+    GatewayFixture(
+            long seed,
+            Map<String, Object> configOverrides,
+            int groupCount,
+            TestNetwork keys,
+            long batchIntervalMillis) {
+        this.batchIntervalMillis = batchIntervalMillis;
         gateways = new GatewayNode[3 * groupCount];
         this.keys = keys;
         simulation = new Simulation(seed, keys.networkId);
@@ -233,9 +244,9 @@ public final class GatewayFixture {
                         keys.ledgerKey.getPublicKey(),
                         keys.issuerKey.getPublicKey(),
                         Simulation.START_WALL_MILLIS,
-                        BATCH_INTERVAL_MILLIS,
+                        batchIntervalMillis,
                         1,
-                        ACCEPT_MARGIN_MILLIS,
+                        ACCEPT_MARGIN_MILLIS * batchIntervalMillis / BATCH_INTERVAL_MILLIS,
                         MAX_LOCK_LIFETIME_MILLIS),
                 List.of(),
                 operators,
@@ -410,7 +421,7 @@ public final class GatewayFixture {
     }
 
     public void runBatches(int batchCount) {
-        simulation.runFor(Duration.ofMillis(batchCount * BATCH_INTERVAL_MILLIS + 100));
+        simulation.runFor(Duration.ofMillis(batchCount * batchIntervalMillis + 100));
     }
 
     long getNowMillis() {

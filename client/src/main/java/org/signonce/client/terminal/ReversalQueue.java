@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.RefusalCode;
@@ -12,6 +13,7 @@ import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Backoff;
@@ -30,6 +32,9 @@ final class ReversalQueue {
     private static final Duration MAX_OUTAGE_DELAY = Duration.ofSeconds(9);
     /** Later reversals drop their lock proofs, which are most of their memory. The gateway fetches them again. */
     private static final int MAX_QUEUED_WITH_PROOFS = 50_000;
+
+    /** A gateway that answers {@code overloaded} only after this time has submitted the reversal, and the ledger is slow. */
+    private static final long SLOW_LEDGER_MILLIS = 1_500;
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
@@ -51,6 +56,7 @@ final class ReversalQueue {
     private final GatewayClient client;
     private final BiConsumer<Reversal, SettlementOutcome> onFinished;
     private final Backoff backoff;
+    private final long roundIntervalMillis;
     private final ArrayDeque<EncodedReversal> queue = new ArrayDeque<>();
     /** The gateways that have failed a round since the queue was last empty. */
     private final List<Endpoint> failedGateways = new ArrayList<>();
@@ -58,11 +64,23 @@ final class ReversalQueue {
     private long firstFailureMillis;
     private int inFlightCount;
     private int receiptCount;
+
+    /** The reversals of the round that wait for a slow ledger. Smaller rounds or another gateway would only delay or repeat them. */
+    private int submittedCount;
+
+    /** The gateway that has those reversals, or null. */
+    private @Nullable Endpoint submittingGateway;
+
+    private long roundStartMillis;
+
+    /** While the network fails taps, the first reversal is sent at once and the following ones share requests. */
+    private long nextRoundMillis = Long.MIN_VALUE;
+
     private boolean hasRoundFailed;
     /** Whether one of {@link #failedGateways} lacks the current reversal key or revocations. */
     private boolean isGatewayOutdated;
 
-    /** Twice the receipts of the last round, so that a gateway decodes little that it must refuse. */
+    /** Twice the receipts and submissions of the last round, so that a gateway decodes little that it must refuse. */
     private int maxRoundSize = FIRST_ROUND_SIZE;
 
     private boolean isRoundPending;
@@ -70,6 +88,7 @@ final class ReversalQueue {
     ReversalQueue(
             Environment environment,
             NetworkId networkId,
+            ReturnTiming timing,
             GatewayRouter router,
             BiConsumer<Reversal, SettlementOutcome> onFinished) {
         this.environment = environment;
@@ -78,9 +97,12 @@ final class ReversalQueue {
         this.client = new GatewayClient(environment);
         this.onFinished = onFinished;
         this.backoff = new Backoff(FIRST_DELAY, MAX_DELAY, environment.getRandom());
+        this.roundIntervalMillis = timing.getReversalInterval().toMillis();
     }
 
-    void add(long intentId, ReversalRequest request) {
+    /** @param isNetworkFailure whether the tap timed out or got a retryable refusal, as many others then do */
+    void add(long intentId, ReversalRequest request, boolean isNetworkFailure) {
+        nextRoundMillis = isNetworkFailure ? nextRoundMillis : Long.MIN_VALUE;
         ReversalRequest queued = queue.size() < MAX_QUEUED_WITH_PROOFS
                 ? request
                 : new ReversalRequest(request.credential(), request.signedSpend(), List.of());
@@ -97,7 +119,10 @@ final class ReversalQueue {
     private void scheduleRound() {
         if (!isRoundPending && !queue.isEmpty()) {
             isRoundPending = true;
-            environment.schedule(backoff.nextDelay(), this::startRound);
+            long nowMillis = environment.getMonotonicMillis();
+            long delayMillis =
+                    Math.max(nextRoundMillis, nowMillis + backoff.nextDelay().toMillis()) - nowMillis;
+            environment.schedule(Duration.ofMillis(delayMillis), this::startRound);
         }
     }
 
@@ -122,8 +147,13 @@ final class ReversalQueue {
         }
         inFlightCount = batch.size();
         receiptCount = 0;
-        Endpoint gateway =
-                selectGateway(batch.getFirst().request().signedSpend().spend().partitionKey());
+        submittedCount = 0;
+        roundStartMillis = environment.getMonotonicMillis();
+        Endpoint gateway = submittingGateway != null
+                ? submittingGateway
+                : selectGateway(batch.getFirst().request().signedSpend().spend().partitionKey());
+        nextRoundMillis =
+                roundStartMillis + environment.getRandom().nextLong(roundIntervalMillis / 2, roundIntervalMillis);
         hasRoundFailed = false;
         client.reverseTaps(
                 gateway,
@@ -160,6 +190,8 @@ final class ReversalQueue {
             onFinished.accept(reversal, outcome);
         } else {
             hasRoundFailed |= refusal != RefusalCode.OVERLOADED;
+            boolean isLate = environment.getMonotonicMillis() - roundStartMillis >= SLOW_LEDGER_MILLIS;
+            submittedCount += refusal == RefusalCode.OVERLOADED && isLate ? 1 : 0;
             isGatewayOutdated |=
                     refusal == RefusalCode.REVERSAL_KEY_UNREGISTERED || refusal == RefusalCode.UNAUTHENTICATED;
             queue.addLast(
@@ -167,20 +199,25 @@ final class ReversalQueue {
         }
         if (--inFlightCount == 0) {
             // A gateway that refuses only the excess of a round is making progress.
-            if (hasRoundFailed || receiptCount == 0) {
+            if (hasRoundFailed || receiptCount + submittedCount == 0) {
                 firstFailureMillis = failedGateways.isEmpty() ? environment.getMonotonicMillis() : firstFailureMillis;
                 failedGateways.add(gateway);
             }
+            submittingGateway = submittedCount > 0 && !hasRoundFailed ? gateway : null;
             finishRound();
         }
     }
 
     private void finishRound() {
         boolean continuesAtOnce = receiptCount == maxRoundSize && !queue.isEmpty();
-        maxRoundSize =
-                Math.clamp(2L * receiptCount, queue.isEmpty() ? FIRST_ROUND_SIZE : 1, GatewayMethods.MAX_BATCH_SIZE);
+        maxRoundSize = Math.clamp(
+                2L * (receiptCount + submittedCount),
+                queue.isEmpty() || continuesAtOnce ? FIRST_ROUND_SIZE : 1,
+                GatewayMethods.MAX_BATCH_SIZE);
         if (receiptCount > 0) {
             backoff.reset();
+        } else {
+            nextRoundMillis = Long.MIN_VALUE;
         }
         if (queue.isEmpty()) {
             clearFailures();

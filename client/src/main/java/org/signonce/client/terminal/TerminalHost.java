@@ -24,6 +24,7 @@ import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -84,7 +85,12 @@ public final class TerminalHost {
         this.dispatcher = new PaymentDispatcher(environment, router, HEDGE_DELAY_MILLIS);
         this.finder = new PaymentFinder(environment, router, client);
         this.intents = new IntentLog(environment, config.flushIntervalMicros());
-        this.reversals = new ReversalQueue(environment, networkId, router, this::finishReversal);
+        this.reversals = new ReversalQueue(
+                environment,
+                networkId,
+                new ReturnTiming(directory.parameters().batchIntervalMillis()),
+                router,
+                this::finishReversal);
         this.acceptances = new AcceptanceRecorder(environment, router, intents);
     }
 
@@ -359,7 +365,9 @@ public final class TerminalHost {
             intents.markFailed(attempt.intentId);
         }
         pendingReversalCount++;
-        reversals.add(attempt.intentId, new ReversalRequest(tap.credential, attempt.payment));
+        RefusalCode refusal = result.refusal();
+        boolean isNetworkFailure = refusal == null ? result.equals(TapResult.TIMED_OUT) : refusal.isRetryable();
+        reversals.add(attempt.intentId, new ReversalRequest(tap.credential, attempt.payment), isNetworkFailure);
         reportResult(attempt, result);
     }
 
@@ -403,7 +411,10 @@ public final class TerminalHost {
                         paymentId);
                 intents.closeIntent(intentId, () -> pendingReversalCount--);
             } else {
-                reversals.add(intentId, new ReversalRequest(credential, signedSpend, List.of()));
+                reversals.add(
+                        intentId,
+                        new ReversalRequest(credential, signedSpend, List.of()),
+                        /* isNetworkFailure= */ false);
             }
         });
     }

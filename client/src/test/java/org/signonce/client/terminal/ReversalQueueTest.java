@@ -9,6 +9,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.crypto.Hash;
 
 class ReversalQueueTest {
@@ -16,11 +17,7 @@ class ReversalQueueTest {
 
     private final DispatchFixture fixture = new DispatchFixture(1, 1);
     private final List<Long> finishedIds = new ArrayList<>();
-    private final ReversalQueue queue = new ReversalQueue(
-            fixture.environment,
-            fixture.simulation.getNetworkId(),
-            fixture.router,
-            (reversal, _) -> finishedIds.add(reversal.intentId()));
+    private ReversalQueue queue = createQueue(1_000);
     private int requestCount;
     private long nextIntentId;
 
@@ -78,10 +75,33 @@ class ReversalQueueTest {
         assertThat(finishedIds).containsExactlyInAnyOrder(0L, 1L, 2L);
     }
 
+    @Test
+    void longBatchesDelayNoFirstReversalAndLetTheFollowingOnesShareRequests() {
+        queue = createQueue(30_000);
+        fixture.gateways.reversalOutcome = VOIDED;
+        addReversals(fixture.credential, 3);
+        assertThat(finishedIds).contains(0L);
+
+        addReversals(fixture.credential, 297);
+        fixture.runMillis(5_000);
+
+        assertThat(finishedIds).hasSize(300);
+        assertThat(requestCount).isLessThan(20);
+    }
+
+    private ReversalQueue createQueue(long batchIntervalMillis) {
+        return new ReversalQueue(
+                fixture.environment,
+                fixture.simulation.getNetworkId(),
+                new ReturnTiming(batchIntervalMillis),
+                fixture.router,
+                (reversal, _) -> finishedIds.add(reversal.intentId()));
+    }
+
     /** Adds ten per second. */
     private void addReversals(GatewayCredential credential, int count) {
         for (int index = 0; index < count; index++) {
-            queue.add(nextIntentId++, new ReversalRequest(credential, fixture.payment));
+            queue.add(nextIntentId++, new ReversalRequest(credential, fixture.payment), /* isNetworkFailure= */ true);
             fixture.runMillis(100);
         }
     }

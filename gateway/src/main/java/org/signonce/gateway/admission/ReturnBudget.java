@@ -4,18 +4,17 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.runtime.Environment;
 
 /**
  * The rate at which a gateway works on failed taps. Their deadline is seconds away, so they use the capacity that payments leave. While
  * payments leave none, they get a reserved share of it, which grows as the oldest of them nears that deadline.
  *
- * <p>Refusing a payment only adds a return, so returns take more than {@link #MAX_RESERVED_RATIO} only through the advice. See journal/decisions/admission-rule.md.
+ * <p>Refusing a payment only adds a return, so returns take more than {@link #MAX_RESERVED_RATIO} only through the advice, or once they are
+ * overdue. From then on they take the rate that their deadline requires, as long as their rounds do not time out. See journal/decisions/cost-of-a-failed-tap.md.
  */
 public final class ReturnBudget {
-    /** A failed tap's money is back within two batches, or within this time if they are shorter. */
-    private static final long MIN_DEADLINE_MILLIS = 15_000;
-
     /** Returns for each accepted payment. */
     private static final double MIN_RESERVED_RATIO = 1.0 / 32;
 
@@ -24,14 +23,18 @@ public final class ReturnBudget {
     /** Added near the deadline while the advice can still fall, because a tap that its terminal refuses needs no return. */
     private static final double MAX_ADVISED_RATIO = 2;
 
-    /** The reserved ratio grows linearly while the oldest due return is between these shares of its deadline. */
+    /** The reserved ratio grows linearly while the oldest due return is between these shares of {@link ReturnTiming#getOverdueMillis}. */
     private static final double GROWTH_START_SHARE = 0.15;
 
     private static final double GROWTH_END_SHARE = 0.65;
 
-    /** The rounds of returns that have missed their deadline may build this many times the usual queue. */
-    private static final int LATE_TARGET_FACTOR = 5;
+    /** The latency that rounds may reach once returns are overdue. It exceeds the noise of starved hosts, and is half of their timeout. */
+    private static final double MAX_LATENCY_MILLIS = 1_000;
 
+    /** The spends that await votes are at most the spare rate's of this time. Latency is a late signal, and this stops the rate at once. */
+    private static final double WINDOW_SECONDS = 0.5;
+
+    private static final long MIN_DRAIN_MILLIS = 1_000;
     private static final double INITIAL_SPARE_RATE = 400;
     private static final double MIN_SPARE_RATE = 20;
     private static final double MAX_SPARE_RATE = 20_000;
@@ -42,11 +45,16 @@ public final class ReturnBudget {
     private final Environment environment;
     private final AdmissionControl admission;
     private final double maxQueueingMillis;
-    private final long deadlineMillis;
+    private final ReturnTiming timing;
     private final Map<Integer, LatencyFloor> floorsByCommittee = new HashMap<>();
     private double spareRate = INITIAL_SPARE_RATE;
+
+    /** The rate that returns the backlog in time. Overdue returns take no more, so that they displace as few payments as possible. */
+    private double requiredRate;
+
+    private int votingCount;
     private boolean isAcquirerCongested;
-    private boolean isLate;
+    private boolean isOverdue;
 
     /** From 0 to 1. */
     private double urgency;
@@ -56,17 +64,29 @@ public final class ReturnBudget {
         this.environment = environment;
         this.admission = admission;
         this.maxQueueingMillis = CommitteeLoad.MAX_QUEUEING_SHARE * config.deadlineMillis();
-        this.deadlineMillis = Math.max(MIN_DEADLINE_MILLIS, 2 * ledgerBatchMillis);
+        this.timing = new ReturnTiming(ledgerBatchMillis);
+    }
+
+    public ReturnTiming getTiming() {
+        return timing;
     }
 
     /**
-     * Takes the ledger's view of all gateways of the acquirer.
+     * The voided spends that are not returned yet.
      *
-     * @param backlogMillis for how long the oldest voided spend has been due
+     * @param spendCount this gateway's share of them
+     * @param waitMillis for how long the oldest has waited at this gateway, or has been due on the ledger's list
+     * @param ageMillis an upper bound on the time since the oldest was voided
+     * @param fillRatio the used share of the fullest queue. A full one would turn reversals away, so this counts like waiting time.
      */
-    public void updateBacklog(long backlogMillis, boolean isAnyGatewayCongested) {
-        double elapsedShare = (double) backlogMillis / deadlineMillis;
-        isLate = elapsedShare >= 1;
+    public record Backlog(int spendCount, long waitMillis, long ageMillis, double fillRatio) {}
+
+    public void updateBacklog(Backlog backlog, boolean isAnyGatewayCongested) {
+        isOverdue = backlog.waitMillis >= timing.getOverdueMillis();
+        // At a constant rate of failures, the age then settles at two thirds of the target.
+        long drainMillis = Math.max(MIN_DRAIN_MILLIS, 2 * (timing.getTargetAgeMillis() - backlog.ageMillis));
+        requiredRate = Math.max(MIN_SPARE_RATE, backlog.spendCount * 1e3 / drainMillis);
+        double elapsedShare = Math.max((double) backlog.waitMillis / timing.getOverdueMillis(), backlog.fillRatio);
         urgency = Math.clamp((elapsedShare - GROWTH_START_SHARE) / (GROWTH_END_SHARE - GROWTH_START_SHARE), 0, 1);
         isAcquirerCongested = isAnyGatewayCongested;
     }
@@ -77,8 +97,13 @@ public final class ReturnBudget {
     }
 
     /** Returns whether the backlog is old enough for the reserved share to grow. */
-    public boolean isOverdue() {
+    public boolean isUrgent() {
         return urgency > 0;
+    }
+
+    /** Returns whether returns go before payments. */
+    public boolean isOverdue() {
+        return isOverdue;
     }
 
     /** Returns how many spends may start in {@code interval}. A fraction is rounded at random. */
@@ -88,29 +113,34 @@ public final class ReturnBudget {
             ratio += urgency * urgency * urgency * MAX_ADVISED_RATIO;
         }
         double rate = ratio * admission.getAcceptedPerSecond();
-        if (isAcquirerCongested || isCongested()) {
+        if (!isOverdue && (isAcquirerCongested || isCongested())) {
             spareRate = Math.max(MIN_SPARE_RATE, rate);
         } else {
-            // No queue of their own holds late returns back further than this while no payment suffers.
-            spareRate = Math.max(spareRate, isLate ? INITIAL_SPARE_RATE : 0);
-            rate = Math.max(rate, spareRate);
+            spareRate = isOverdue ? Math.min(spareRate, requiredRate) : spareRate;
+            rate = Math.max(rate, votingCount < WINDOW_SECONDS * spareRate ? spareRate : 0);
         }
         return (int) (rate * interval.toNanos() / 1e9 + environment.getRandom().nextDouble());
     }
 
-    /** Adapts the spare rate to the time in which a quorum answered a round of {@code spendCount} returns. */
+    /** Adapts the spare rate to the time in which a quorum answered a round of {@code spendCount} returns, or after which it timed out. */
     public void recordRound(int committeeId, int spendCount, long latencyMillis) {
         LatencyFloor floor = floorsByCommittee.computeIfAbsent(committeeId, _ -> new LatencyFloor());
         floor.recordLatency(environment.getMonotonicMillis(), latencyMillis);
-        long delayMillis = latencyMillis - floor.getMillis();
-        double headroom = Math.max(
-                -3, 1 - delayMillis / (isLate ? LATE_TARGET_FACTOR * maxQueueingMillis : getTargetDelayMillis()));
+        double usedShare = isOverdue || latencyMillis > MAX_LATENCY_MILLIS
+                ? latencyMillis / MAX_LATENCY_MILLIS
+                : (latencyMillis - floor.getMillis()) / getTargetDelayMillis();
+        double headroom = Math.max(-3, 1 - usedShare);
         spareRate = Math.clamp(spareRate + GROWTH_PER_SECOND * headroom * spendCount, MIN_SPARE_RATE, MAX_SPARE_RATE);
     }
 
     /** Notes a round that the ledger or a quorum has not answered. */
     public void recordFailedRound() {
         spareRate = Math.min(spareRate, INITIAL_SPARE_RATE);
+    }
+
+    /** Notes the change in the number of spends that await votes. */
+    public void addVotingSpends(int spendCount) {
+        votingCount += spendCount;
     }
 
     /** The noise of a slow machine must not keep urgent returns at the least rate. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,6 @@ import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
 /**
@@ -31,8 +31,11 @@ public final class ReversalForwarder {
     /** Exceeds the usual time until a reversal is final. */
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
 
-    /** The lane's gateway answers within 2 s, and the rest is for the round trip. */
-    private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(2_200);
+    /** The lane's gateway answers within 2 s, and the rest is for the batching and the round trip. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(2_300);
+
+    /** A member counts as working for this long after an answer that shows it. */
+    private static final long WORKING_MILLIS = 2_000;
 
     /** Further reversals go to this gateway's own queue, which has fair shares and refuses the excess. */
     private static final int MAX_FORWARDS = 1 << 14;
@@ -41,6 +44,11 @@ public final class ReversalForwarder {
     private final LaneRouter router;
     private final Authorizer authorizer;
     private final SettlementService settlements;
+    private final ReversalBatcher batcher;
+
+    /** For each member, the time until which it is known to get the ledger's receipts. */
+    private final Map<Endpoint, Long> workingUntilMillisByMember = new HashMap<>();
+
     private int forwardCount;
 
     public ReversalForwarder(
@@ -49,6 +57,7 @@ public final class ReversalForwarder {
         this.router = router;
         this.authorizer = authorizer;
         this.settlements = settlements;
+        this.batcher = new ReversalBatcher(environment, REQUEST_TIMEOUT.plus(HEDGE_DELAY));
     }
 
     /** Has the contract of {@link SettlementService#reverseTaps}. */
@@ -98,7 +107,13 @@ public final class ReversalForwarder {
             indexesByMember.forEach(this::forwardReversals);
             timer = environment.schedule(HEDGE_DELAY, () -> {
                 timer = environment.schedule(REQUEST_TIMEOUT.minus(HEDGE_DELAY), this::finish);
-                serveLocally(IntStream.range(0, outcomes.length));
+                // If the ledger is the cause of the delay, a second submission would only add to it.
+                long nowMillis = environment.getMonotonicMillis();
+                indexesByMember.forEach((member, indexes) -> {
+                    if (nowMillis >= workingUntilMillisByMember.getOrDefault(member, Long.MIN_VALUE)) {
+                        serveLocally(indexes.stream().mapToInt(Integer::intValue));
+                    }
+                });
             });
             serveLocally(IntStream.range(0, outcomes.length).filter(index -> !forwardedIndexes.get(index)));
         }
@@ -106,12 +121,14 @@ public final class ReversalForwarder {
         private void forwardReversals(Endpoint member, List<Integer> indexes) {
             indexes.forEach(forwardedIndexes::set);
             List<NamedReversal> forwarded = indexes.stream().map(reversals::get).toList();
-            Duration timeout = REQUEST_TIMEOUT.plus(HEDGE_DELAY);
-            environment.getNetwork().call(member, LaneMethods.FORWARD_REVERSALS, forwarded, timeout, result -> {
+            batcher.forwardReversals(member, forwarded, answers -> {
                 forwardCount -= indexes.size();
                 indexes.forEach(forwardedIndexes::clear);
-                if (result instanceof CallResult.Success<List<SettlementOutcome>>(List<SettlementOutcome> answers)
-                        && answers.size() == indexes.size()) {
+                if (!answers.isEmpty()) {
+                    if (answers.stream()
+                            .anyMatch(answer -> answer.isReversed() || answer.refusal() == RefusalCode.OVERLOADED)) {
+                        workingUntilMillisByMember.put(member, environment.getMonotonicMillis() + WORKING_MILLIS);
+                    }
                     recordOutcomes(indexes, answers);
                 } else {
                     router.recordState(member, GatewayState.UNAVAILABLE);

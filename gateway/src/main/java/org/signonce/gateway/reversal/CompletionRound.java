@@ -57,7 +57,7 @@ final class CompletionRound {
             ReleaseService releases,
             ReturnBudget budget) {}
 
-    /** @param reversal null for a spend from the ledger's list, whose marks no caller needs */
+    /** @param reversal null for a spend whose marks no caller needs */
     record Item(ReversedSpend reversed, @Nullable Reversal reversal) {
         Spend getSpend() {
             return reversed.signedSpend().spend();
@@ -140,6 +140,7 @@ final class CompletionRound {
         // A slow ledger is no reason for fewer returns: only they empty its list.
         startMillis = context.environment.getMonotonicMillis();
         undecidedCount = requests.size();
+        context.budget.addVotingSpends(undecidedCount);
         List<ReversalProof> proofs =
                 requests.stream().map(request -> request.proof).distinct().toList();
         context.receiver.collectCertificates(
@@ -160,9 +161,10 @@ final class CompletionRound {
 
     private void handleResults(List<CollectionResult<RoundRequest>> decided) {
         undecidedCount -= decided.size();
+        context.budget.addVotingSpends(-decided.size());
         if (undecidedCount == 0) {
             if (answeredCount == 0) {
-                context.budget.recordFailedRound();
+                recordMissingQuorum();
             }
             listener.onVotesCollected(answeredCount > 0);
         }
@@ -188,6 +190,16 @@ final class CompletionRound {
         }
         if (!unproven.isEmpty()) {
             new CompletionRound(context, listener).start(unproven);
+        }
+    }
+
+    /** A round that has timed out may have used the operators' capacity all the same. */
+    private void recordMissingQuorum() {
+        long elapsedMillis = context.environment.getMonotonicMillis() - startMillis;
+        context.budget.recordFailedRound();
+        if (elapsedMillis >= VOTE_TIMEOUT.toMillis()) {
+            context.budget.recordRound(
+                    requests.getFirst().item.getSpend().committeeId(), requests.size(), elapsedMillis);
         }
     }
 

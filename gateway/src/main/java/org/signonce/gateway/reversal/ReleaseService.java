@@ -144,7 +144,8 @@ public final class ReleaseService {
             queue.addItem(client, new QueuedItem(item, environment.getMonotonicMillis() + MAX_WAIT_MILLIS));
             if (!isScheduled) {
                 isScheduled = true;
-                environment.execute(this::startRound);
+                environment.schedule(
+                        isForReversals ? budget.getTiming().getReleaseDelay() : Duration.ZERO, this::startRound);
             }
         }
 
@@ -169,7 +170,7 @@ public final class ReleaseService {
 
         private Duration selectInterval() {
             if (budget.isCongested()) {
-                return isForReversals && budget.isOverdue() ? OVERDUE_ROUND_INTERVAL : CONGESTED_ROUND_INTERVAL;
+                return isForReversals && budget.isUrgent() ? OVERDUE_ROUND_INTERVAL : CONGESTED_ROUND_INTERVAL;
             }
             return ROUND_INTERVAL;
         }

@@ -20,9 +20,9 @@ import org.signonce.protocol.crypto.Signature;
  * SUBMITTING to
  *     DECIDED    the ledger has answered, or the call has failed
  * DECIDED to
- *     COMPLETING the {@link SpendCompleter} queues its round of votes
+ *     COMPLETING the {@link SpendCompleter} queues a round of votes for which a caller waits
  * COMPLETING to
- *     DECIDED    the round has ended, or the gateway lacks the capacity for it
+ *     DECIDED    the round has ended, or no caller waits for it any more
  * </pre>
  *
  * A request that awaits finality is answered once k guarantors have marked the spend and the votes from before their marks are too old
@@ -100,7 +100,11 @@ final class Reversal {
 
     /** Returns whether the answer has to wait until the coins are back. */
     boolean awaitsReturn() {
-        return !isListed && !isCompleted && outcome != null && outcome.state() == SettlementOutcome.State.VOIDED;
+        return !isListed && !isCompleted && isVoided();
+    }
+
+    boolean isVoided() {
+        return outcome != null && outcome.state() == SettlementOutcome.State.VOIDED;
     }
 
     boolean isMarked() {

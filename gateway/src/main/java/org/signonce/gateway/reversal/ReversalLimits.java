@@ -23,8 +23,6 @@ final class ReversalLimits {
     /** The time between two batches of reversals for a ledger partition. */
     static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
 
-    static final int MIN_BATCH_SIZE = 4;
-
     /** Anyone can void spends to an account of their own, so a caller without a credential is refused behind this many. */
     static final int MAX_ANONYMOUS_BACKLOG = BATCH_SIZE / 2;
 

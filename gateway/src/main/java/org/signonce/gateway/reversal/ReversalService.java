@@ -151,10 +151,11 @@ public final class ReversalService {
         }
 
         void addRequest(int index, Object client, Reversal.Goal goal, ReversedSpend spend) {
+            long nowMillis = environment.getMonotonicMillis();
+            // The requests of a slow partition leave half of the capacity to the other partitions.
             int limit = goal == Reversal.Goal.COMPLETION
                     ? ReversalLimits.MAX_ANONYMOUS_BACKLOG
-                    : ReversalLimits.MAX_OPEN_REQUESTS;
-            long nowMillis = environment.getMonotonicMillis();
+                    : ReversalLimits.MAX_OPEN_REQUESTS / (submitter.isPartitionSlow(spend, nowMillis) ? 2 : 1);
             Reversal.Key key = new Reversal.Key(spend.signedSpend(), goal);
             Reversal reversal = table.findReversal(key);
             boolean isSubmitted = reversal == null && goal != Reversal.Goal.COMPLETION;
@@ -252,7 +253,14 @@ public final class ReversalService {
             }
         }
 
+        /** {@code OVERLOADED} tells the caller that another gateway would only submit the reversal to the same slow ledger again. */
         void expire() {
+            if (reversal.getOutcome() == null
+                    && goal != Reversal.Goal.COMPLETION
+                    && submitter.isPartitionResponsive(spend, environment.getMonotonicMillis())) {
+                sendAnswer(SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED));
+                return;
+            }
             sendAnswer(
                     reversal.getOutcome() != null && goal == Reversal.Goal.FINALITY && !reversal.awaitsReturn()
                             ? Reversal.NOT_FINAL

@@ -1,6 +1,7 @@
 package org.signonce.gateway.reversal;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -28,11 +30,14 @@ final class ReversalSubmitter {
     /** Covers a round trip of 200 ms at the full rate, and lets batches pass one whose answer is lost. */
     private static final int MAX_BATCHES_IN_FLIGHT = 8;
 
-    /** A request that times out is repeated, which costs more than voiding its spend. So this wait overrides the budget. */
-    private static final long MAX_WAIT_MILLIS = ReversalLimits.REQUEST_TIMEOUT.toMillis() * 3 / 4;
+    /** A partition is slow while a batch has waited this long for its answer. */
+    private static final long SLOW_BATCH_MILLIS = 1_000;
 
-    /** Voiding a spend needs no votes, so this many cost about as much as one return. */
-    private static final int VOIDS_PER_RETURN = 4;
+    /** A partition is responsive for this long after a receipt. */
+    private static final long RESPONSIVE_MILLIS = 2_000;
+
+    /** The longest time between two batches. */
+    private static final Duration MAX_DELAY = Duration.ofMillis(800);
 
     private final Environment environment;
     private final ReversalService.Dependencies dependencies;
@@ -45,11 +50,9 @@ final class ReversalSubmitter {
         final Reversal reversal;
         final ReversedSpend reversed;
         final SignedSpend signedSpend;
-        final long dueMillis;
         SettlementOutcome outcome = SettlementOutcome.ofState(SettlementOutcome.State.UNKNOWN);
 
-        Item(Reversal reversal, ReversedSpend reversed, long dueMillis) {
-            this.dueMillis = dueMillis;
+        Item(Reversal reversal, ReversedSpend reversed) {
             this.reversal = reversal;
             this.reversed = reversed;
             this.signedSpend = reversed.signedSpend();
@@ -83,10 +86,19 @@ final class ReversalSubmitter {
                 .tryAdmit(reversed.signedSpend().spend().payee().key(), nowMillis);
     }
 
+    boolean isPartitionSlow(ReversedSpend reversed, long nowMillis) {
+        Long oldestMillis = getQueue(reversed).batchStartsMillis.peekFirst();
+        return oldestMillis != null && nowMillis - oldestMillis >= SLOW_BATCH_MILLIS;
+    }
+
+    /** Returns whether this gateway still gets receipts from the partition of {@code reversed}, however late. */
+    boolean isPartitionResponsive(ReversedSpend reversed, long nowMillis) {
+        return nowMillis < getQueue(reversed).responsiveUntilMillis;
+    }
+
     void queueReversal(Reversal reversal, ReversedSpend reversed) {
         PartitionQueue queue = getQueue(reversed);
-        queue.itemsByReversal.put(
-                reversal, new Item(reversal, reversed, environment.getMonotonicMillis() + MAX_WAIT_MILLIS));
+        queue.itemsByReversal.put(reversal, new Item(reversal, reversed));
         queue.scheduleBatch();
     }
 
@@ -205,12 +217,17 @@ final class ReversalSubmitter {
     private final class PartitionQueue {
         private final SequencedMap<Reversal, Item> itemsByReversal = new LinkedHashMap<>();
         private final ListingLimiter listings = new ListingLimiter();
+        private final Backoff backoff = new Backoff(ReversalLimits.BATCH_INTERVAL, MAX_DELAY, environment.getRandom());
+
+        /** Of the batches in flight, oldest first. */
+        private final ArrayDeque<Long> batchStartsMillis = new ArrayDeque<>();
+
         private long nextBatchMillis = environment.getMonotonicMillis();
-        private int batchCount;
+        private long responsiveUntilMillis = Long.MIN_VALUE;
         private boolean isScheduled;
 
         void scheduleBatch() {
-            if (!isScheduled && !itemsByReversal.isEmpty() && batchCount < MAX_BATCHES_IN_FLIGHT) {
+            if (!isScheduled && !itemsByReversal.isEmpty() && batchStartsMillis.size() < MAX_BATCHES_IN_FLIGHT) {
                 isScheduled = true;
                 long delayMillis = Math.max(0, nextBatchMillis - environment.getMonotonicMillis());
                 environment.schedule(Duration.ofMillis(delayMillis), this::startBatch);
@@ -226,25 +243,34 @@ final class ReversalSubmitter {
             }
         }
 
+        private void recordAnswer(List<Item> items) {
+            long nowMillis = environment.getMonotonicMillis();
+            items.forEach(this::recordListing);
+            if (items.stream().anyMatch(item -> item.outcome.isReversed())) {
+                responsiveUntilMillis = nowMillis + RESPONSIVE_MILLIS;
+                backoff.reset();
+            } else if (items.stream().anyMatch(item -> item.outcome.equals(LedgerOutcomes.UNAVAILABLE))) {
+                nextBatchMillis = nowMillis + backoff.nextDelay().toMillis();
+            }
+        }
+
         private void startBatch() {
             long nowMillis = environment.getMonotonicMillis();
             isScheduled = false;
-            nextBatchMillis = nowMillis + ReversalLimits.BATCH_INTERVAL.toMillis();
+            // At a slow ledger the batches spread over its latency, so that no request times out while it waits for a
+            // free one.
+            long latencyMillis = batchStartsMillis.isEmpty() ? 0 : nowMillis - batchStartsMillis.getFirst();
+            nextBatchMillis = nowMillis
+                    + Math.clamp(latencyMillis / 4, ReversalLimits.BATCH_INTERVAL.toMillis(), MAX_DELAY.toMillis());
             List<Item> items = new ArrayList<>();
-            int budgetedCount = Math.max(
-                    ReversalLimits.MIN_BATCH_SIZE,
-                    VOIDS_PER_RETURN * dependencies.budget().computeCount(ReversalLimits.BATCH_INTERVAL));
-            while (items.size() < LedgerMethods.MAX_ITEMS
-                    && !itemsByReversal.isEmpty()
-                    && (items.size() < budgetedCount
-                            || itemsByReversal.firstEntry().getValue().dueMillis <= nowMillis)) {
+            while (items.size() < LedgerMethods.MAX_ITEMS && !itemsByReversal.isEmpty()) {
                 items.add(itemsByReversal.pollFirstEntry().getValue());
                 items.getLast().reversal.transitionTo(Reversal.State.SUBMITTING);
             }
-            batchCount++;
+            batchStartsMillis.addLast(nowMillis);
             Runnable onAnswered = () -> {
-                batchCount--;
-                items.forEach(this::recordListing);
+                batchStartsMillis.removeFirstOccurrence(nowMillis);
+                recordAnswer(items);
                 finishBatch(items);
                 scheduleBatch();
             };

@@ -14,26 +14,23 @@ import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.gateway.admission.ReturnBudget;
+import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
+import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.api.ledger.VoidedSpendPage;
 import org.signonce.protocol.api.ledger.VoidedSpendQuery;
 import org.signonce.runtime.Environment;
 
 /**
- * Starts the {@link CompletionRound}s of a gateway. Its own new reversals get one at once if it has the capacity. Whatever that leaves
- * unreturned, here or at any other gateway of the acquirer, comes back through the ledger's list.
+ * Starts the {@link CompletionRound}s of a gateway: at once for a caller that waits, and within the {@link ReturnBudget} for the other spends
+ * that it has voided. Whatever that leaves unreturned, here or at any other gateway of the acquirer, comes back through the ledger's list.
  */
 final class SpendCompleter implements CompletionRound.Listener {
-    /** Reversals that arrive within this time share a round, whose fixed cost exceeds that of dozens of spends. */
-    private static final Duration ROUND_INTERVAL = Duration.ofMillis(600);
+    /** The budget is spent in steps of this length, and a caller waits this long for others to share its round. */
+    private static final Duration STEP_INTERVAL = Duration.ofMillis(200);
 
-    /** The same if a caller waits for the round, or if a full round is queued. */
-    private static final Duration SHORT_ROUND_INTERVAL = Duration.ofMillis(200);
-
-    /** A later round would overlap with that of the gateway to which the ledger gives the spend next. */
-    private static final long MAX_WAIT_MILLIS = 800;
-
-    private record QueuedSpend(ReversedSpend reversed, long deadlineMillis) {}
+    /** The spends of one partition that may be in rounds. A slow ledger thus gets fewer requests instead of a queue of them. */
+    private static final int MAX_OPEN_SPENDS = 4_096;
 
     private record RoundKey(int committeeId, int partition) {}
 
@@ -43,9 +40,15 @@ final class SpendCompleter implements CompletionRound.Listener {
     private final ReturnBudget budget;
     private final LedgerRouting routing;
     private final List<VoidedSpendPoller> pollers;
-    private final SequencedMap<Reversal, QueuedSpend> queue = new LinkedHashMap<>();
+    private final ReturnTiming timing;
+    private final SequencedMap<Reversal, ReversedSpend> awaitedSpends = new LinkedHashMap<>();
+    private final DeferredReturns deferredSpends;
+    private final int[] openCountsByPartition;
     private boolean isScheduled;
-    private boolean hasAwaitedReversal;
+
+    /** The budget of the steps since the last round. */
+    private int unusedBudgetCount;
+
     private long roundDueMillis;
     private boolean reachesQuorum = true;
 
@@ -58,19 +61,18 @@ final class SpendCompleter implements CompletionRound.Listener {
                 environment, dependencies.receiver(), ledger, dependencies.releases(), budget);
         routing = ledger.getRouting();
         int partitionCount = routing.getPartitionCount();
+        timing = budget.getTiming();
+        deferredSpends = new DeferredReturns(dependencies.networkId(), partitionCount, timing.getMaxDeferralMillis());
+        openCountsByPartition = new int[partitionCount];
         IntPredicate isOwnPartition = partition -> dependencies.groups().overlapsOwnLane(partition, partitionCount);
         // The other lanes' partitions share one's polls, so that the polls and rounds of a partition do not grow with
         // the lanes.
-        Duration otherInterval = VoidedSpendPoller.POLL_INTERVAL.multipliedBy(IntStream.range(0, partitionCount)
+        int otherCount = (int) IntStream.range(0, partitionCount)
                 .filter(isOwnPartition.negate())
-                .count());
+                .count();
         pollers = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> new VoidedSpendPoller(
-                        environment,
-                        ledger,
-                        partition,
-                        isOwnPartition.test(partition) ? VoidedSpendPoller.POLL_INTERVAL : otherInterval,
-                        this))
+                        environment, ledger, timing, partition, isOwnPartition.test(partition) ? 1 : otherCount, this))
                 .toList();
     }
 
@@ -84,21 +86,25 @@ final class SpendCompleter implements CompletionRound.Listener {
                 .sum();
     }
 
-    /** Queues a round for {@code reversal}, which is DECIDED. Unless a caller waits for it, the older spends of a backlog go first. */
+    /** Queues a round for {@code reversal}, which is DECIDED. A spend that had settled needs one only if a caller waits for its marks. */
     void queueReversal(Reversal reversal, ReversedSpend reversed) {
         long nowMillis = environment.getMonotonicMillis();
-        boolean isAwaited = isAwaited(reversal, nowMillis);
-        if (queue.size() < ReversalLimits.MAX_OPEN_REQUESTS && (isAwaited || countBacklogs() == 0)) {
-            roundDueMillis = queue.isEmpty() ? nowMillis + ROUND_INTERVAL.toMillis() : roundDueMillis;
-            hasAwaitedReversal |= isAwaited;
-            reversal.transitionTo(Reversal.State.COMPLETING);
-            queue.put(reversal, new QueuedSpend(reversed, nowMillis + MAX_WAIT_MILLIS));
-            scheduleRounds();
+        if (awaitedSpends.isEmpty() && deferredSpends.getSize() == 0) {
+            roundDueMillis = nowMillis + timing.getRoundInterval().toMillis();
+            unusedBudgetCount = 0;
         }
+        if (isAwaited(reversal, nowMillis) && awaitedSpends.size() < ReversalLimits.MAX_OPEN_REQUESTS) {
+            reversal.transitionTo(Reversal.State.COMPLETING);
+            awaitedSpends.put(reversal, reversed);
+        } else {
+            deferSpend(reversal, reversed, nowMillis);
+        }
+        scheduleStep();
     }
 
-    /** Returns a poller's query for the next {@code interval}. The partitions that have a backlog share the budget. */
-    VoidedSpendQuery createQuery(boolean hasBacklog, Duration interval, List<VoidedSpendQuery.Failure> failures) {
+    /** Returns the query of {@code partition} for the next {@code interval}. The partitions that have a backlog share the budget. */
+    VoidedSpendQuery createQuery(
+            int partition, boolean hasBacklog, Duration interval, List<VoidedSpendQuery.Failure> failures) {
         double weight = pollers.stream()
                 .filter(poller -> !hasBacklog || poller.getLastPage().hasBacklog())
                 .mapToDouble(VoidedSpendPoller::getWeight)
@@ -106,19 +112,14 @@ final class SpendCompleter implements CompletionRound.Listener {
         int count = budget.computeCount(Duration.ofNanos((long) (interval.toNanos() / Math.max(1, weight))));
         return new VoidedSpendQuery(
                 dependencies.reversalKey().get().getPublicKey(),
-                Math.min(count, VoidedSpendPage.MAX_SPENDS),
+                Math.min(Math.min(count, countFreeSlots(partition)), VoidedSpendPage.MAX_SPENDS),
                 reachesQuorum,
                 budget.isCongested() && reachesQuorum,
                 failures);
     }
 
     void handlePage(VoidedSpendPage page) {
-        budget.updateBacklog(
-                pollers.stream()
-                        .mapToLong(poller -> poller.getLastPage().backlogMillis())
-                        .max()
-                        .orElse(0),
-                streamFreshPages().anyMatch(VoidedSpendPage::isCongested));
+        updateBudget();
         startRounds(page.spends().stream()
                 .map(spend -> new CompletionRound.Item(new ReversedSpend(spend, List.of()), null))
                 .toList());
@@ -132,6 +133,7 @@ final class SpendCompleter implements CompletionRound.Listener {
 
     @Override
     public void onFinished(CompletionRound.Item item, boolean isCompleted) {
+        openCountsByPartition[routing.getSpendPartition(item.getSpend())]--;
         Reversal reversal = item.reversal();
         if (reversal == null) {
             return;
@@ -165,36 +167,85 @@ final class SpendCompleter implements CompletionRound.Listener {
                 || ((reversal.key.isCompletion() || reversal.awaitsReturn()) && reversal.hasRequests());
     }
 
-    private void scheduleRounds() {
-        if (!isScheduled && !queue.isEmpty()) {
-            isScheduled = true;
-            environment.schedule(SHORT_ROUND_INTERVAL, this::startQueuedRounds);
+    private void deferSpend(Reversal reversal, ReversedSpend reversed, long nowMillis) {
+        if (reversal.isVoided() && !reversal.isCompleted()) {
+            deferredSpends.addSpend(
+                    routing.getSpendPartition(reversed.signedSpend().spend()), reversed, nowMillis);
         }
     }
 
-    private void startQueuedRounds() {
+    private int countFreeSlots(int partition) {
+        return Math.max(0, MAX_OPEN_SPENDS - openCountsByPartition[partition]);
+    }
+
+    private void updateBudget() {
+        long waitMillis = deferredSpends.getWaitMillis(environment.getMonotonicMillis());
+        long ageMillis = waitMillis;
+        double fillRatio = deferredSpends.getFillRatio();
+        int listedCount = 0;
+        for (VoidedSpendPoller poller : pollers) {
+            VoidedSpendPage page = poller.getLastPage();
+            waitMillis = Math.max(waitMillis, page.backlogMillis());
+            fillRatio = Math.max(fillRatio, (double) page.listedCount() / ReturnMethods.MAX_LISTED_SPENDS);
+            if (page.hasBacklog()) {
+                ageMillis = Math.max(ageMillis, timing.getFirstLeaseMillis() + page.backlogMillis());
+                listedCount += page.listedCount();
+            }
+        }
+        int groupSize = dependencies.groups().getMembership().members().size();
+        budget.updateBacklog(
+                new ReturnBudget.Backlog(
+                        Math.max(deferredSpends.getSize(), listedCount / groupSize), waitMillis, ageMillis, fillRatio),
+                streamFreshPages().anyMatch(VoidedSpendPage::isCongested));
+    }
+
+    private void scheduleStep() {
+        if (!isScheduled && (!awaitedSpends.isEmpty() || deferredSpends.getSize() > 0)) {
+            isScheduled = true;
+            environment.schedule(STEP_INTERVAL, this::runStep);
+        }
+    }
+
+    /** The spends of a backlog on the ledger's list are older than the deferred ones, so they get the budget first. */
+    private void runStep() {
         isScheduled = false;
         long nowMillis = environment.getMonotonicMillis();
-        if (!hasAwaitedReversal && nowMillis < roundDueMillis && queue.size() < ReversalLimits.BATCH_SIZE) {
-            scheduleRounds();
-            return;
+        deferredSpends.dropExpired(nowMillis);
+        updateBudget();
+        boolean hasBacklog = countBacklogs() > 0;
+        int budgetCount = budget.computeCount(STEP_INTERVAL.dividedBy(hasBacklog ? 2 : 1));
+        List<CompletionRound.Item> items = takeAwaitedSpends(Math.max(1, budgetCount), nowMillis);
+        unusedBudgetCount = hasBacklog
+                ? 0
+                : Math.max(0, Math.min(unusedBudgetCount, ReversalLimits.BATCH_SIZE) + budgetCount - items.size());
+        boolean isRoundFull = Math.min(unusedBudgetCount, deferredSpends.getSize()) >= ReversalLimits.BATCH_SIZE;
+        boolean isRoundDue = isRoundFull || nowMillis >= roundDueMillis || budget.isOverdue() || !items.isEmpty();
+        if (unusedBudgetCount > 0 && isRoundDue) {
+            deferredSpends
+                    .takeSpends(unusedBudgetCount, this::countFreeSlots)
+                    .forEach(spend -> items.add(new CompletionRound.Item(spend, null)));
+            unusedBudgetCount = 0;
+            roundDueMillis = nowMillis + timing.getRoundInterval().toMillis();
         }
-        queue.entrySet().removeIf(entry -> {
-            boolean isExpired = entry.getValue().deadlineMillis < nowMillis && !isAwaited(entry.getKey(), nowMillis);
-            if (isExpired) {
-                entry.getKey().transitionTo(Reversal.State.DECIDED);
-            }
-            return isExpired;
-        });
-        int maxCount = Math.max(1, budget.computeCount(SHORT_ROUND_INTERVAL.dividedBy(countBacklogs() > 0 ? 2 : 1)));
-        List<CompletionRound.Item> items = new ArrayList<>();
-        while (items.size() < maxCount && !queue.isEmpty()) {
-            Map.Entry<Reversal, QueuedSpend> entry = queue.pollFirstEntry();
-            items.add(new CompletionRound.Item(entry.getValue().reversed, entry.getKey()));
-        }
-        hasAwaitedReversal &= !queue.isEmpty();
         startRounds(items);
-        scheduleRounds();
+        scheduleStep();
+    }
+
+    private List<CompletionRound.Item> takeAwaitedSpends(int maxCount, long nowMillis) {
+        awaitedSpends.entrySet().removeIf(entry -> {
+            boolean isAbandoned = !isAwaited(entry.getKey(), nowMillis);
+            if (isAbandoned) {
+                entry.getKey().transitionTo(Reversal.State.DECIDED);
+                deferSpend(entry.getKey(), entry.getValue(), nowMillis);
+            }
+            return isAbandoned;
+        });
+        List<CompletionRound.Item> items = new ArrayList<>();
+        while (items.size() < maxCount && !awaitedSpends.isEmpty()) {
+            Map.Entry<Reversal, ReversedSpend> entry = awaitedSpends.pollFirstEntry();
+            items.add(new CompletionRound.Item(entry.getValue(), entry.getKey()));
+        }
+        return items;
     }
 
     /** A round has one committee and one ledger partition, so that neither's outage holds up the others. */
@@ -204,10 +255,18 @@ final class SpendCompleter implements CompletionRound.Listener {
                         item -> new RoundKey(item.getSpend().committeeId(), routing.getSpendPartition(item.getSpend())),
                         LinkedHashMap::new,
                         Collectors.toList()));
-        itemsByRound
-                .values()
-                .forEach(group -> group.stream()
-                        .gather(Gatherers.windowFixed(ReversalLimits.BATCH_SIZE))
-                        .forEach(batch -> new CompletionRound(roundContext, this).start(batch)));
+        itemsByRound.forEach((key, group) -> {
+            openCountsByPartition[key.partition] += group.size();
+            List<List<CompletionRound.Item>> batches = group.stream()
+                    .gather(Gatherers.windowFixed(ReversalLimits.BATCH_SIZE))
+                    .toList();
+            // Simultaneous rounds would delay the payments behind them by the sum of their costs.
+            for (int index = 0; index < batches.size(); index++) {
+                List<CompletionRound.Item> batch = batches.get(index);
+                environment.schedule(
+                        STEP_INTERVAL.multipliedBy(index).dividedBy(batches.size()),
+                        () -> new CompletionRound(roundContext, this).start(batch));
+            }
+        });
     }
 }

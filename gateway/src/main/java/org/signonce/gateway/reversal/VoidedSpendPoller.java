@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
+import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.api.ledger.VoidedSpendPage;
 import org.signonce.protocol.api.ledger.VoidedSpendQuery;
 import org.signonce.protocol.crypto.Hash;
@@ -13,14 +14,16 @@ import org.signonce.runtime.rpc.CallResult;
 
 /** Takes voided spends from one ledger partition's list, and reports the gateway's failed attempts to it. */
 final class VoidedSpendPoller {
-    static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    /** Between two queries while the partition has a backlog. */
+    private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(200);
 
     private static final long MAX_BUDGETED_MILLIS = 1_000;
 
     private final Environment environment;
     private final LedgerClient ledger;
     private final int partition;
-    private final Duration interval;
+    private final Duration idleInterval;
+    private final int intervalFactor;
     private final SpendCompleter completer;
     private final List<VoidedSpendQuery.Failure> failures = new ArrayList<>();
     /** The duration of the last query in a backlog. The next one asks for the budget of that time. */
@@ -28,26 +31,34 @@ final class VoidedSpendPoller {
 
     private VoidedSpendPage lastPage = new VoidedSpendPage(List.of(), 0, 0, false);
 
+    /** @param intervalFactor how many times less often the partition is polled than one of the gateway's own lane */
     VoidedSpendPoller(
-            Environment environment, LedgerClient ledger, int partition, Duration interval, SpendCompleter completer) {
+            Environment environment,
+            LedgerClient ledger,
+            ReturnTiming timing,
+            int partition,
+            int intervalFactor,
+            SpendCompleter completer) {
         this.environment = environment;
         this.ledger = ledger;
         this.partition = partition;
-        this.interval = interval;
+        this.idleInterval = timing.getPollInterval();
+        this.intervalFactor = intervalFactor;
         this.completer = completer;
     }
 
     /** Returns the share of the polls that this partition gets, relative to one of the gateway's own lane. */
     double getWeight() {
-        return (double) POLL_INTERVAL.toMillis() / interval.toMillis();
+        return 1.0 / intervalFactor;
     }
 
     void start() {
-        if (interval.equals(POLL_INTERVAL)) {
+        if (intervalFactor == 1) {
             pollPeriodically();
         } else {
             environment.schedule(
-                    Duration.ofMillis(environment.getRandom().nextLong(interval.toMillis())), this::pollPeriodically);
+                    Duration.ofMillis(environment.getRandom().nextLong(idleInterval.toMillis() * intervalFactor)),
+                    this::pollPeriodically);
         }
     }
 
@@ -65,10 +76,12 @@ final class VoidedSpendPoller {
 
     private void pollPeriodically() {
         VoidedSpendQuery query = completer.createQuery(
+                partition,
                 lastPage.hasBacklog(),
                 lastPage.hasBacklog()
-                        ? Duration.ofMillis(Math.clamp(lastQueryMillis, POLL_INTERVAL.toMillis(), MAX_BUDGETED_MILLIS))
-                        : POLL_INTERVAL,
+                        ? Duration.ofMillis(
+                                Math.clamp(lastQueryMillis, BACKLOG_POLL_INTERVAL.toMillis(), MAX_BUDGETED_MILLIS))
+                        : BACKLOG_POLL_INTERVAL,
                 failures);
         failures.clear();
         boolean hadBacklog = lastPage.hasBacklog();
@@ -80,7 +93,9 @@ final class VoidedSpendPoller {
             lastQueryMillis = lastPage.hasBacklog() && hadBacklog ? environment.getMonotonicMillis() - startMillis : 0;
             completer.handlePage(lastPage);
             // A slow ledger must not lower the rate of returns.
-            Duration delay = interval.minusMillis(environment.getMonotonicMillis() - startMillis);
+            Duration delay = (lastPage.hasBacklog() ? BACKLOG_POLL_INTERVAL : idleInterval)
+                    .multipliedBy(intervalFactor)
+                    .minusMillis(environment.getMonotonicMillis() - startMillis);
             environment.schedule(delay.isNegative() ? Duration.ZERO : delay, this::pollPeriodically);
         });
     }

@@ -3,6 +3,7 @@ package org.signonce.gateway.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +19,7 @@ class ReturnBudgetTest {
     private final AdmissionControl admission = new AdmissionControl(fixture.environment, GatewayConfig.DEFAULTS);
 
     @ParameterizedTest
-    @CsvSource({"1500, 0, 31", "1500, 6000, 265", "1500, 60000, 500", "30000, 6000, 31", "30000, 24000, 265"})
+    @CsvSource({"1500, 0, 31", "1500, 6000, 265", "1500, 60000, 500", "30000, 3000, 31", "30000, 8000, 265"})
     void reservedShareGrowsWithTheElapsedPartOfTheDeadline(
             int ledgerBatchMillis, int backlogMillis, int expectedCount) {
         ReturnBudget budget = createBudget(ledgerBatchMillis);
@@ -31,7 +32,7 @@ class ReturnBudgetTest {
             fixture.runMillis(1);
         }
 
-        budget.updateBacklog(backlogMillis, /* isAnyGatewayCongested= */ true);
+        budget.updateBacklog(createBacklog(backlogMillis), /* isAnyGatewayCongested= */ true);
 
         assertThat(budget.computeCount(SECOND)).isBetween(expectedCount - 1, expectedCount + 1);
     }
@@ -50,7 +51,7 @@ class ReturnBudgetTest {
         }
         assertThat(admission.getAdmitPercent()).isBetween(6, 99);
 
-        budget.updateBacklog(10_000, /* isAnyGatewayCongested= */ true);
+        budget.updateBacklog(createBacklog(10_000), /* isAnyGatewayCongested= */ true);
 
         assertThat(budget.computeCount(SECOND)).isGreaterThan((int) (2 * admission.getAcceptedPerSecond()));
     }
@@ -59,10 +60,10 @@ class ReturnBudgetTest {
     void idleGatewayLeavesCongestedGuarantorsToTheOthers() {
         ReturnBudget budget = createBudget(1_500);
 
-        budget.updateBacklog(7_000, /* isAnyGatewayCongested= */ true);
+        budget.updateBacklog(createBacklog(7_000), /* isAnyGatewayCongested= */ true);
         assertThat(budget.computeCount(SECOND)).isZero();
 
-        budget.updateBacklog(7_000, /* isAnyGatewayCongested= */ false);
+        budget.updateBacklog(createBacklog(7_000), /* isAnyGatewayCongested= */ false);
         assertThat(budget.computeCount(SECOND)).isPositive();
     }
 
@@ -81,14 +82,37 @@ class ReturnBudgetTest {
     }
 
     @Test
-    void lateReturnsKeepARateWhileNoPaymentSuffers() {
-        ReturnBudget budget = createBudget(1_500);
+    void overdueReturnsReachTheRequiredRateDespiteCongestionUnlessTheirRoundsNearTheTimeout() {
+        ReturnBudget budget = createBudget(30_000);
         runRounds(budget, 50);
-        runRounds(budget, 1_500);
+        runRounds(budget, 500);
+        assertThat(budget.computeCount(SECOND)).isLessThan(40);
 
-        budget.updateBacklog(15_000, /* isAnyGatewayCongested= */ false);
+        budget.updateBacklog(new ReturnBudget.Backlog(100_000, 20_000, 23_000, 0), /* isAnyGatewayCongested= */ true);
+        IntStream.range(0, 5).forEach(_ -> runRounds(budget, 500));
+        assertThat(budget.computeCount(SECOND)).isEqualTo(2_000);
 
-        assertThat(budget.computeCount(SECOND)).isEqualTo(400);
+        int fullCount = budget.computeCount(SECOND);
+        budget.addVotingSpends(fullCount);
+        assertThat(budget.computeCount(SECOND)).isZero();
+
+        budget.addVotingSpends(-fullCount);
+        runRounds(budget, 1_800);
+        assertThat(budget.computeCount(SECOND)).isLessThan(fullCount / 10);
+    }
+
+    @Test
+    void fillingQueueIsUrgentBeforeItsSpendsAreOld() {
+        ReturnBudget budget = createBudget(30_000);
+
+        budget.updateBacklog(new ReturnBudget.Backlog(0, 0, 0, 0.5), /* isAnyGatewayCongested= */ true);
+
+        assertThat(budget.isUrgent()).isTrue();
+        assertThat(budget.isOverdue()).isFalse();
+    }
+
+    private static ReturnBudget.Backlog createBacklog(long waitMillis) {
+        return new ReturnBudget.Backlog(10_000, waitMillis, waitMillis, 0);
     }
 
     private ReturnBudget createBudget(int ledgerBatchMillis) {

@@ -6,18 +6,23 @@ package org.signonce.ledger.service;
  */
 final class RetryBudget {
     /** Also the most that an idle budget holds. */
-    static final int ATTEMPTS_PER_SECOND = 24;
+    static final int ATTEMPTS_PER_INTERVAL = 24;
 
     static final int ATTEMPTS_PER_RETURN = 8;
 
     private static final int MAX_ATTEMPTS = 2_048;
 
-    private double availableAttempts = ATTEMPTS_PER_SECOND;
+    private final double attemptsPerMillisecond;
+    private double availableAttempts = ATTEMPTS_PER_INTERVAL;
     private long refillMillis;
 
+    RetryBudget(long intervalMillis) {
+        attemptsPerMillisecond = (double) ATTEMPTS_PER_INTERVAL / intervalMillis;
+    }
+
     boolean tryAcquire(long nowMillis) {
-        double refilled = availableAttempts + Math.max(0, nowMillis - refillMillis) * (ATTEMPTS_PER_SECOND / 1000.0);
-        availableAttempts = Math.max(availableAttempts, Math.min(refilled, ATTEMPTS_PER_SECOND));
+        double refilled = availableAttempts + Math.max(0, nowMillis - refillMillis) * attemptsPerMillisecond;
+        availableAttempts = Math.max(availableAttempts, Math.min(refilled, ATTEMPTS_PER_INTERVAL));
         refillMillis = nowMillis;
         if (availableAttempts < 1) {
             return false;

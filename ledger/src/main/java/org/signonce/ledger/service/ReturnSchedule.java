@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.state.VoidedSpends;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
+import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.crypto.Hash;
 
 /**
@@ -24,20 +25,11 @@ import org.signonce.protocol.crypto.Hash;
  * an outage nor on spends that wait for something else.
  */
 final class ReturnSchedule {
-    /** The gateway that voids a spend attempts its return unasked, and needs less than this time unless it is overloaded. */
-    static final long FIRST_LEASE_MILLIS = 1_200;
-
-    /** Outlasts a round of votes with a silent operator. */
-    static final long LEASE_MILLIS = 3_000;
-
-    static final long PROBE_INTERVAL_MILLIS = 200;
-    static final long REFUSED_PROBE_INTERVAL_MILLIS = 1_000;
+    /** A lane has a probe in each poll interval, or in this many if an operator has refused its spends. */
+    static final int POLLS_PER_REFUSED_PROBE = 5;
 
     /** An obstacle may exist for some gateways only, so each may probe a lane at least once in this many intervals. */
     static final int INTERVALS_PER_GATEWAY_PROBE = 8;
-
-    /** How long a probe waits for the gateway whose last one is oldest. It exceeds the time between two queries of a gateway. */
-    private static final long TURN_MILLIS = 250;
 
     /** While a spend has been due for this long, only one in {@link #PICKS_PER_TURN} goes by turns, and the others by age. */
     static final long OVERDUE_MILLIS = 2_000;
@@ -49,7 +41,7 @@ final class ReturnSchedule {
 
     private record LaneKey(int committeeId, ReturnObstacle obstacle) {}
 
-    private static final class Lane {
+    private final class Lane {
         final LaneKey key;
         final long firstProbeMillis;
         final TurnQueue queue = new TurnQueue();
@@ -78,7 +70,7 @@ final class ReturnSchedule {
         }
 
         boolean isProbeDue(long connectionId, long nowMillis) {
-            long intervalMillis = key.obstacle.isRefusal() ? REFUSED_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS;
+            long intervalMillis = pollIntervalMillis * (key.obstacle.isRefusal() ? POLLS_PER_REFUSED_PROBE : 1);
             while (!attemptMillisByGateway.isEmpty()
                     && nowMillis - attemptMillisByGateway.firstEntry().getValue()
                             >= INTERVALS_PER_GATEWAY_PROBE * intervalMillis) {
@@ -87,9 +79,11 @@ final class ReturnSchedule {
             if (!attemptMillisByGateway.containsKey(connectionId)) {
                 return nowMillis >= firstProbeMillis;
             }
+            // The gateway whose last probe is oldest gets more than the time between two of its queries to take this
+            // one.
             boolean isOwnTurn = attemptMillisByGateway.firstEntry().getKey() == connectionId;
             return nowMillis - attemptMillisByGateway.lastEntry().getValue()
-                    >= intervalMillis + (isOwnTurn ? 0 : TURN_MILLIS);
+                    >= intervalMillis + (isOwnTurn ? 0 : pollIntervalMillis * 5 / 4);
         }
     }
 
@@ -119,11 +113,19 @@ final class ReturnSchedule {
     /** In the order of their turns. */
     private final SequencedMap<LaneKey, Lane> lanesByKey = new LinkedHashMap<>();
 
-    private final RetryBudget retries = new RetryBudget();
+    private final ReturnTiming timing;
+    private final long pollIntervalMillis;
+    private final RetryBudget retries;
 
     private int heldCount;
     private long overduePickCount;
     private long backlogMillis;
+
+    ReturnSchedule(ReturnTiming timing) {
+        this.timing = timing;
+        this.pollIntervalMillis = timing.getPollInterval().toMillis();
+        this.retries = new RetryBudget(POLLS_PER_REFUSED_PROBE * pollIntervalMillis);
+    }
 
     int getSize() {
         return itemsBySpendId.size();
@@ -142,7 +144,7 @@ final class ReturnSchedule {
     /** Adds a spend that a gateway has just voided. */
     void addLeased(VoidedSpends.Entry entry, long nowMillis) {
         Item item = new Item(entry);
-        item.leaseEndMillis = nowMillis + FIRST_LEASE_MILLIS;
+        item.leaseEndMillis = nowMillis + timing.getFirstLeaseMillis();
         itemsBySpendId.put(entry.spendId(), item);
         firstLeases.add(item);
     }
@@ -178,7 +180,7 @@ final class ReturnSchedule {
         Lane previous = item.lane;
         // A probe may end in a new lane. If every gateway probed that at once, the probes would multiply.
         boolean wasRefused = previous != null && previous.key.obstacle.isRefusal();
-        long firstProbeMillis = nowMillis + (wasRefused ? REFUSED_PROBE_INTERVAL_MILLIS : 0);
+        long firstProbeMillis = nowMillis + (wasRefused ? POLLS_PER_REFUSED_PROBE * pollIntervalMillis : 0);
         Lane lane = lanesByKey.computeIfAbsent(
                 new LaneKey(PartitionKey.getCommitteeId(item.entry.partitionKey()), obstacle),
                 key -> new Lane(key, firstProbeMillis));
@@ -280,7 +282,7 @@ final class ReturnSchedule {
     private Hash leaseSpend(Hash spendId, long nowMillis) {
         Item item = Objects.requireNonNull(itemsBySpendId.get(spendId));
         dueByAge.remove(item);
-        item.leaseEndMillis = nowMillis + LEASE_MILLIS;
+        item.leaseEndMillis = nowMillis + timing.getLeaseMillis();
         leases.add(item);
         return spendId;
     }

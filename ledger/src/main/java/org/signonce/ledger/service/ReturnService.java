@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.signonce.ledger.state.VoidedSpends;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.ReturnMethods;
+import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.api.ledger.VoidedSpendPage;
 import org.signonce.protocol.api.ledger.VoidedSpendQuery;
 import org.signonce.protocol.crypto.Hash;
@@ -22,17 +23,15 @@ import org.signonce.runtime.rpc.Responder;
 
 /** Hands the {@link VoidedSpends} of each acquirer to its gateways, which return their coins. */
 public final class ReturnService implements VoidedSpends.Listener {
-    /** Outlasts the time between two queries of a gateway whose list is not empty. */
-    private static final long CONGESTION_MEMORY_MILLIS = 500;
-
     private final class AcquirerWork {
-        final ReturnSchedule schedule = new ReturnSchedule();
+        final ReturnSchedule schedule = new ReturnSchedule(timing);
         final LongPolls polls = new LongPolls(environment, schedule::getSize, ReturnMethods.MAX_POLL_DURATION);
         long congestedUntilMillis = Long.MIN_VALUE;
     }
 
     private final Environment environment;
     private final Partition partition;
+    private final ReturnTiming timing;
     private final Set<String> gatewayOrganizations;
     private final Map<PublicKey, AcquirerWork> workByAcquirerId = new HashMap<>();
     private final Set<AcquirerWork> changedWork = new LinkedHashSet<>();
@@ -40,6 +39,7 @@ public final class ReturnService implements VoidedSpends.Listener {
     public ReturnService(Environment environment, Partition partition) {
         this.environment = environment;
         this.partition = partition;
+        timing = new ReturnTiming(partition.getParameters().batchIntervalMillis());
         gatewayOrganizations = partition.getSetup().routing().directory().gatewayGroups().stream()
                 .flatMap(group -> group.members().stream())
                 .map(Endpoint::organization)
@@ -97,7 +97,9 @@ public final class ReturnService implements VoidedSpends.Listener {
                 .forEach(failure -> work.schedule.recordFailure(
                         failure.spendId(), failure.obstacle(), connectionId, environment.getMonotonicMillis()));
         if (query.isCongested()) {
-            work.congestedUntilMillis = environment.getMonotonicMillis() + CONGESTION_MEMORY_MILLIS;
+            // The report must outlast the time until each gateway's next query.
+            work.congestedUntilMillis =
+                    environment.getMonotonicMillis() + timing.getPollInterval().toMillis() + 300;
         }
         work.polls.await(connectionId, 1, responder, () -> sendSpends(work, connectionId, query, responder));
     }

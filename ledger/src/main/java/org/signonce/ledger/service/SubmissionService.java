@@ -467,7 +467,8 @@ public final class SubmissionService {
                         readSet,
                         () -> {
                             ReleasedTaps taps = partition.getState().getReleasedTaps();
-                            taps.listFinishingCommands(taps.listAffectedSpends(command, submission.isFromAcquirer()))
+                            taps.listFinishingCommands(
+                                            taps.listAffectedSpends(command, decisions, submission.isFromAcquirer()))
                                     .forEach(partition::execute);
                             return decisions;
                         },

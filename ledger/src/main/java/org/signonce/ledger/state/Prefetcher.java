@@ -56,8 +56,7 @@ final class Prefetcher {
     void prefetch(Command command) {
         switch (command) {
             case Command.SettleCertificates certificates -> new Bundle(certificates).prefetchCertificates();
-            case Command.RunOperations(List<SignedOperation> operations) ->
-                DataNotLoaded.forEach(operations, this::prefetchOperation);
+            case Command.RunOperations(List<SignedOperation> operations) -> prefetchOperations(operations);
             case Command.ReleaseCoins release -> DataNotLoaded.forEach(release.releases(), releases::prefetchRelease);
             case Command.VoidOversizedSpend(Spend spend) -> spends.findAnnotation(spend.id());
             case Command.RunHeldRefund held -> prefetchOperation(held.refund());
@@ -68,21 +67,32 @@ final class Prefetcher {
         }
     }
 
+    private void prefetchOperations(List<SignedOperation> operations) {
+        LongOpenHashSet reversedLocks = new LongOpenHashSet();
+        DataNotLoaded.forEach(operations, signed -> {
+            if (signed.operation() instanceof Operation.Reversal reversal) {
+                Spend spend = reversal.spend();
+                prefetchDecisions(
+                        spend,
+                        !reversedLocks.add(spend.inputs().getFirst().lockId().word0()));
+            } else {
+                prefetchOperation(signed);
+            }
+        });
+    }
+
     private void prefetchOperation(SignedOperation signed) {
-        if (!(signed.operation() instanceof Operation.Reversal)) {
-            index.prefetch(HistoryIndex.Kind.OPERATION, signed.id());
-        }
+        index.prefetch(HistoryIndex.Kind.OPERATION, signed.id());
         switch (signed.operation()) {
             case Operation.Reclaim reclaim -> data.locks().find(reclaim.lockId());
             case Operation.CollectReturns collection -> data.locks().find(collection.lockId());
-            case Operation.Reversal reverse -> prefetchDecisions(reverse.spend());
             case Operation.AddNote note -> new Notes(networkId, data).prefetchNote(note);
             case Operation.RegisterTransfer registration ->
                 new RegisteredTransfers(networkId, index).findFirstTransfer(registration.spend());
             default -> {}
         }
         if (signed.operation() instanceof Operation.Refund refund) {
-            prefetchDecisions(refund.spend());
+            prefetchDecisions(refund.spend(), /* isLockShared= */ true);
             DataNotLoaded.forEach(
                     reversals.listRefusalKeys(refund, signed.nonce()),
                     key -> index.prefetch(HistoryIndex.Kind.OPERATION, key));
@@ -93,10 +103,14 @@ final class Prefetcher {
         }
     }
 
-    private void prefetchDecisions(Spend spend) {
+    /** Nearly every failed tap lies above its lock's annotations, and needs no lookup on disk unless {@code isLockShared} with an earlier item. */
+    private void prefetchDecisions(Spend spend, boolean isLockShared) {
         List<LockEntry> inputLocks = new ArrayList<>();
-        spends.findAnnotation(spend.id());
+        if (isLockShared) {
+            spends.findAnnotation(spend.id());
+        }
         if (spends.resolveInputs(spend, inputLocks) == null) {
+            spends.getAnnotation(spend, inputLocks.getFirst());
             spends.findCertificateDecision(spend, inputLocks.getFirst(), new SpendAnnotation());
         }
     }

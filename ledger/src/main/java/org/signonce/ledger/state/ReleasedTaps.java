@@ -14,7 +14,9 @@ import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.Hash;
@@ -45,15 +47,17 @@ public final class ReleasedTaps {
     }
 
     /** Returns the voided spends with a proven signature that the applied {@code command} may have finished. */
-    public Set<Hash> listAffectedSpends(Command command, boolean isFromAcquirer) {
+    public Set<Hash> listAffectedSpends(Command command, List<Decision> decisions, boolean isFromAcquirer) {
         Set<Hash> spendIds = new LinkedHashSet<>();
         if (command instanceof Command.RunOperations(List<SignedOperation> operations)) {
-            for (SignedOperation signed : operations) {
-                if (signed.operation() instanceof Operation.Reversal reversal
-                        && (isFromAcquirer || reversal instanceof Operation.ReverseSigned)) {
+            DataNotLoaded.forEach(IntStream.range(0, operations.size()).boxed().toList(), position -> {
+                if (operations.get(position).operation() instanceof Operation.Reversal reversal
+                        && (isFromAcquirer || reversal instanceof Operation.ReverseSigned)
+                        && decisions.get(position).outcome() != Outcome.REFUND_DUE
+                        && isConsumed(reversal.spend(), new ArrayList<>())) {
                     spendIds.add(reversal.spend().id());
                 }
-            }
+            });
         } else if (command instanceof Command.ReleaseCoins(List<CoinRelease> releases)) {
             for (CoinRelease release : releases) {
                 spendIds.addAll(Releases.listNamedIds(release));
@@ -73,7 +77,7 @@ public final class ReleasedTaps {
                     ? listed.spend()
                     : index.find(HistoryIndex.Kind.VOIDED_TAP, spendId, Spend::readFrom);
             List<LockEntry> inputLocks = new ArrayList<>();
-            if (spend == null || spends.resolveInputs(spend, inputLocks) != null || hasOpenCoins(spend, inputLocks)) {
+            if (spend == null || !isConsumed(spend, inputLocks)) {
                 return;
             }
             if (spend.isMerchantPayment() && isReleased(spend, inputLocks) && !isRecorded(spendId)) {
@@ -123,6 +127,11 @@ public final class ReleasedTaps {
 
     private boolean isRecorded(Hash spendId) {
         return index.find(HistoryIndex.Kind.RETURNED_TAP, spendId, reader -> reader) != null;
+    }
+
+    /** Adds the locks of {@code spend} to {@code inputLocks}, and returns whether it is valid and has no open coin. */
+    private boolean isConsumed(Spend spend, List<LockEntry> inputLocks) {
+        return spends.resolveInputs(spend, inputLocks) == null && !hasOpenCoins(spend, inputLocks);
     }
 
     /** Returns whether a coin of {@code spend} is unconsumed. After the fallback time, only its reclaim can consume it. */

@@ -15,6 +15,7 @@ import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -27,8 +28,8 @@ import org.signonce.protocol.crypto.PublicKey;
  * and the history holds the signed spends. See journal/decisions/returns-through-any-gateway.md.
  */
 public final class VoidedSpends {
-    /** The limit of one registered acquirer, and of all others together. An entry takes 0.7 to 2.1 kB of heap with its schedule. */
-    static final int MAX_ENTRIES = 1 << 18;
+    /** An entry takes 0.7 to 2.1 kB of heap with its schedule. */
+    static final int MAX_ENTRIES = ReturnMethods.MAX_LISTED_SPENDS;
 
     /** A merchant can list this many however full the list is. */
     static final int MIN_ENTRIES_PER_MERCHANT = 16;

@@ -12,27 +12,30 @@ import org.signonce.ledger.state.VoidedSpends;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
+import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
 class ReturnScheduleTest {
+    private static final ReturnTiming TIMING = new ReturnTiming(1_000);
+    private static final long PROBE_INTERVAL_MILLIS = TIMING.getPollInterval().toMillis();
     private static final ReturnObstacle SILENT = new ReturnObstacle(ReturnObstacle.Kind.OPERATORS, MemberSet.of(0));
     private static final ReturnObstacle CONTESTED = new ReturnObstacle(ReturnObstacle.Kind.CONTESTED, MemberSet.of(0));
 
     private final TestNetwork keys = new TestNetwork(1);
     private final PublicKey merchant = keys.createKey().getPublicKey();
-    private final ReturnSchedule schedule = new ReturnSchedule();
+    private final ReturnSchedule schedule = new ReturnSchedule(TIMING);
 
     @Test
     void spendHasOneLeaseAtATime() {
         VoidedSpends.Entry entry = createEntry(merchant, 1);
         schedule.addLeased(entry, 0);
-        long dueMillis = ReturnSchedule.FIRST_LEASE_MILLIS;
+        long dueMillis = TIMING.getFirstLeaseMillis();
 
         assertThat(takeSpends(1, dueMillis - 1)).isEmpty();
         assertThat(takeSpends(1, dueMillis)).containsExactly(entry.spendId());
-        assertThat(takeSpends(2, dueMillis + ReturnSchedule.LEASE_MILLIS - 1)).isEmpty();
-        assertThat(takeSpends(2, dueMillis + ReturnSchedule.LEASE_MILLIS)).containsExactly(entry.spendId());
+        assertThat(takeSpends(2, dueMillis + TIMING.getLeaseMillis() - 1)).isEmpty();
+        assertThat(takeSpends(2, dueMillis + TIMING.getLeaseMillis())).containsExactly(entry.spendId());
     }
 
     @Test
@@ -64,8 +67,8 @@ class ReturnScheduleTest {
     void blockedSpendsAreProbedUntilOneGetsFurther() {
         List<Hash> spendIds = addSpends(merchant, 1, 50);
         spendIds.forEach(spendId -> schedule.recordFailure(spendId, SILENT, 1, 0));
-        assertThat(takeSpends(1, ReturnSchedule.PROBE_INTERVAL_MILLIS - 1)).isEmpty();
-        List<Hash> probes = takeSpends(1, ReturnSchedule.PROBE_INTERVAL_MILLIS);
+        assertThat(takeSpends(1, PROBE_INTERVAL_MILLIS - 1)).isEmpty();
+        List<Hash> probes = takeSpends(1, PROBE_INTERVAL_MILLIS);
         assertThat(probes).hasSize(1);
 
         schedule.recordFailure(probes.getFirst(), CONTESTED, 1, 300);
@@ -77,7 +80,9 @@ class ReturnScheduleTest {
     void everyGatewayGetsAProbeOfOneSpend() {
         Hash spendId = addSpends(merchant, 1, 1).getFirst();
         schedule.recordFailure(spendId, CONTESTED, 0, 0);
-        long periodMillis = ReturnSchedule.INTERVALS_PER_GATEWAY_PROBE * ReturnSchedule.REFUSED_PROBE_INTERVAL_MILLIS;
+        long periodMillis = ReturnSchedule.INTERVALS_PER_GATEWAY_PROBE
+                * ReturnSchedule.POLLS_PER_REFUSED_PROBE
+                * PROBE_INTERVAL_MILLIS;
 
         for (long startMillis = 0; startMillis < 5 * periodMillis; startMillis += periodMillis + 200) {
             Set<Integer> probingGateways = new HashSet<>();
@@ -125,7 +130,7 @@ class ReturnScheduleTest {
         schedule.recordFailure(contested.getFirst(), ReturnObstacle.RELEASING, 1, 100);
 
         assertThat(takeSpends(1, 100)).containsExactlyInAnyOrderElementsOf(silent.subList(1, 5));
-        assertThat(takeSpends(2, 100 + ReturnSchedule.LEASE_MILLIS))
+        assertThat(takeSpends(2, 100 + TIMING.getLeaseMillis()))
                 .containsAll(silent)
                 .hasSize(6);
     }
@@ -142,7 +147,7 @@ class ReturnScheduleTest {
                 schedule.recordFailure(spendId, drawContestedObstacle(), 1, nowMillis);
             }
         }
-        assertThat(attemptCount).isBetween(200, 21 * RetryBudget.ATTEMPTS_PER_SECOND);
+        assertThat(attemptCount).isBetween(200, 21 * RetryBudget.ATTEMPTS_PER_INTERVAL);
 
         for (; nowMillis < 22_000; nowMillis += 100) {
             schedule.takeSpends(1, 512, true, nowMillis).forEach(schedule::removeSpend);

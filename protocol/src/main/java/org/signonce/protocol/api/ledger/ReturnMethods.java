@@ -10,6 +10,9 @@ public final class ReturnMethods {
     /** How long a query waits while its acquirer's list is empty. */
     public static final Duration MAX_POLL_DURATION = Duration.ofSeconds(1);
 
+    /** The size of one partition's list for one registered acquirer, and for all others together. */
+    public static final int MAX_LISTED_SPENDS = 1 << 18;
+
     /** Leases spends to the caller. Fails with {@code NOT_FOUND} until an account has registered the key. */
     public static final Method<VoidedSpendQuery, VoidedSpendPage> TAKE_VOIDED_SPENDS = new Method<>(
             366,

@@ -1,0 +1,100 @@
+package org.signonce.gateway.reversal;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.signonce.protocol.crypto.NetworkId;
+
+/**
+ * The spends that this gateway has voided and whose round has not started, by ledger partition. It may drop any of them, because the
+ * ledger lists them too. But whoever takes a spend from that list needs a new proof of each lock, which the ledger has to sign.
+ */
+final class DeferredReturns {
+    /** About 150,000 spends of one input. */
+    static final long MAX_BYTES = 64 << 20;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 48;
+
+    /** Decoded, a spend is dozens of objects, and collecting a large backlog of those would pause the payments. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Entry(byte[] encodedSpend, long voidedMillis) {}
+
+    private final NetworkId networkId;
+    private final long maxWaitMillis;
+    private final List<ArrayDeque<Entry>> queuesByPartition;
+    private int size;
+    private long sizeBytes;
+
+    DeferredReturns(NetworkId networkId, int partitionCount, long maxWaitMillis) {
+        this.networkId = networkId;
+        this.maxWaitMillis = maxWaitMillis;
+        queuesByPartition = IntStream.range(0, partitionCount)
+                .mapToObj(_ -> new ArrayDeque<Entry>())
+                .toList();
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    /** Returns the used share of {@link #MAX_BYTES}. */
+    double getFillRatio() {
+        return (double) sizeBytes / MAX_BYTES;
+    }
+
+    /** Returns for how long the oldest spend has waited, or 0 if there is none. */
+    long getWaitMillis(long nowMillis) {
+        return queuesByPartition.stream()
+                .filter(queue -> !queue.isEmpty())
+                .mapToLong(queue -> nowMillis - queue.getFirst().voidedMillis)
+                .max()
+                .orElse(0);
+    }
+
+    void addSpend(int partition, ReversedSpend spend, long nowMillis) {
+        if (sizeBytes < MAX_BYTES) {
+            Entry entry = new Entry(spend.encode(), nowMillis);
+            queuesByPartition.get(partition).addLast(entry);
+            size++;
+            sizeBytes += entry.encodedSpend.length + ENTRY_OVERHEAD_BYTES;
+        }
+    }
+
+    /** Drops the spends that the ledger is about to give to any gateway. */
+    void dropExpired(long nowMillis) {
+        for (ArrayDeque<Entry> queue : queuesByPartition) {
+            while (!queue.isEmpty() && nowMillis - queue.getFirst().voidedMillis > maxWaitMillis) {
+                removeFirst(queue);
+            }
+        }
+    }
+
+    /** Removes up to {@code maxCount} spends, and of each partition at most its limit. The partition with the oldest spend goes first. */
+    List<ReversedSpend> takeSpends(int maxCount, IntUnaryOperator limitsByPartition) {
+        List<ReversedSpend> spends = new ArrayList<>();
+        List<Integer> partitions = IntStream.range(0, queuesByPartition.size())
+                .filter(partition -> !queuesByPartition.get(partition).isEmpty())
+                .boxed()
+                .sorted(Comparator.comparingLong(
+                        partition -> queuesByPartition.get(partition).getFirst().voidedMillis))
+                .toList();
+        for (int partition : partitions) {
+            ArrayDeque<Entry> queue = queuesByPartition.get(partition);
+            int endCount = Math.min(maxCount, spends.size() + limitsByPartition.applyAsInt(partition));
+            while (spends.size() < endCount && !queue.isEmpty()) {
+                spends.add(ReversedSpend.CODEC.decode(networkId, removeFirst(queue).encodedSpend));
+            }
+        }
+        return spends;
+    }
+
+    private Entry removeFirst(ArrayDeque<Entry> queue) {
+        Entry entry = queue.removeFirst();
+        size--;
+        sizeBytes -= entry.encodedSpend.length + ENTRY_OVERHEAD_BYTES;
+        return entry;
+    }
+}
