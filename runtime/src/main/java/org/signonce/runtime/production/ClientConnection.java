@@ -37,24 +37,17 @@ final class ClientConnection {
     /** Follows a replacement that was not needed, so that the clients of a slow server add few handshakes to its load. */
     private static final Duration REPLACEMENT_PAUSE = Duration.ofSeconds(30);
 
-    /**
-     * A NAT does not forget a socket that has had input within this time. A server whose whole machine stalls is far more likely, and
-     * the handshakes of all its clients would prolong that.
-     */
-    private static final Duration MIN_REPLACEMENT_IDLE_TIME = Duration.ofSeconds(2);
-
     private final EventLoop eventLoop;
     private final Endpoint endpoint;
     private final NetworkId networkId;
     private final TlsContexts tlsContexts;
+    private final SilenceDetector.InputClock inputClock;
     private final Consumer<ClientConnection> onClosed;
     private final IntObjectMap<Call> calls = new IntObjectHashMap<>();
     private final SequencedSet<Call> queuedCalls = new LinkedHashSet<>();
     private long queuedBytes;
     private int lastCallId;
     private long inputCount;
-    private long lastInputNanos;
-    private boolean isReplacementDeferred;
     private boolean isPinging;
     private long replacementResumeNanos = System.nanoTime();
     private @Nullable Link link;
@@ -92,11 +85,13 @@ final class ClientConnection {
             Endpoint endpoint,
             NetworkId networkId,
             TlsContexts tlsContexts,
+            SilenceDetector.InputClock inputClock,
             Consumer<ClientConnection> onClosed) {
         this.eventLoop = eventLoop;
         this.endpoint = endpoint;
         this.networkId = networkId;
         this.tlsContexts = tlsContexts;
+        this.inputClock = inputClock;
         this.onClosed = onClosed;
     }
 
@@ -179,7 +174,6 @@ final class ClientConnection {
 
     void handleInput() {
         inputCount++;
-        lastInputNanos = System.nanoTime();
         if (link != null) {
             link.silenceDetector().recordInput();
         }
@@ -226,22 +220,11 @@ final class ClientConnection {
 
     /** Uses the same address, so that the replacement does not wait for DNS. */
     private void replaceSilentSocket() {
-        long nowNanos = System.nanoTime();
-        if (link == null
-                || closeFailure != null
-                || !link.silenceDetector().isSilent()
-                || nowNanos - replacementResumeNanos < 0) {
-            return;
-        }
-        Duration delay = MIN_REPLACEMENT_IDLE_TIME.minusNanos(nowNanos - lastInputNanos);
-        if (!delay.isPositive()) {
+        if (link != null
+                && closeFailure == null
+                && link.silenceDetector().isSilent()
+                && System.nanoTime() - replacementResumeNanos >= 0) {
             connect(List.of(link.socket().address));
-        } else if (!isReplacementDeferred) {
-            isReplacementDeferred = true;
-            eventLoop.schedule(delay, () -> {
-                isReplacementDeferred = false;
-                replaceSilentSocket();
-            });
         }
     }
 
@@ -260,8 +243,7 @@ final class ClientConnection {
             requeueCalls("the connection was silent and has been replaced");
         }
         inputCount++;
-        lastInputNanos = System.nanoTime();
-        link = new Link(socket, new SilenceDetector(eventLoop, socket, this::replaceSilentSocket));
+        link = new Link(socket, new SilenceDetector(eventLoop, socket, inputClock, this::replaceSilentSocket));
         socket.setConnection(this);
         writeQueuedRequests();
     }

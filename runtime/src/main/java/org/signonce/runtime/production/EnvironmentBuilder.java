@@ -26,6 +26,7 @@ public final class EnvironmentBuilder {
 
     int workerCount = Runtime.getRuntime().availableProcessors();
     int ioThreadCount;
+    boolean servesOwnOrganizationOnEventLoop;
     int peerThreadCount;
     boolean pacesEventLoop;
     int maxInboundConnections = InboundConnections.computeMaxCount();
@@ -90,6 +91,15 @@ public final class EnvironmentBuilder {
     public EnvironmentBuilder setPeerThreadCount(int peerThreadCount) {
         Arguments.requireNonNegative("peerThreadCount", peerThreadCount);
         this.peerThreadCount = peerThreadCount;
+        return this;
+    }
+
+    /**
+     * Exempts the connections to and from nodes of this node's organization from the peer threads. A small message then costs no thread
+     * switch, and waits neither behind the large ones of other organizations nor behind the event loop's queued tasks.
+     */
+    public EnvironmentBuilder serveOwnOrganizationOnEventLoop() {
+        servesOwnOrganizationOnEventLoop = true;
         return this;
     }
 

@@ -26,6 +26,7 @@ final class NettyTransport implements Transport {
     private final EventLoop eventLoop;
     private final TlsContexts tlsContexts;
     private final NetworkId networkId;
+    private final SilenceDetector.InputClock inputClock = new SilenceDetector.InputClock();
     private final Map<String, Map<Endpoint, ClientConnection>> connectionsByOrganization = new HashMap<>();
 
     NettyTransport(HostResolver resolver, EventLoop eventLoop, TlsContexts tlsContexts, NetworkId networkId) {
@@ -99,7 +100,7 @@ final class NettyTransport implements Transport {
 
     private ClientConnection openConnection(Endpoint endpoint) {
         ClientConnection connection = new ClientConnection(
-                eventLoop, endpoint, networkId, tlsContexts, closed -> removeConnection(endpoint, closed));
+                eventLoop, endpoint, networkId, tlsContexts, inputClock, closed -> removeConnection(endpoint, closed));
         resolver.resolveHost(endpoint, connection::connect);
         return connection;
     }

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.OrganizationTrust;
@@ -27,11 +29,17 @@ final class PeerThreads implements CallSender {
     private final TlsContexts tlsContexts;
     private final List<PeerThread> threads = new ArrayList<>();
     private final Map<String, PeerThread> threadsByOrganization = new HashMap<>();
+
+    /** The threads, and the event loop if it serves an organization. */
+    private final List<PeerThread> senders = new ArrayList<>();
+
+    private final @Nullable String eventLoopOrganization;
     private final AtomicInteger inboundCount = new AtomicInteger();
 
     PeerThreads(
             EnvironmentBuilder builder,
             EventLoop eventLoop,
+            HostResolver eventLoopResolver,
             TlsContexts tlsContexts,
             Consumer<Throwable> onUncaughtException) {
         this.eventLoop = eventLoop;
@@ -39,17 +47,30 @@ final class PeerThreads implements CallSender {
         for (int index = 0; index < builder.peerThreadCount; index++) {
             var loop = new EventLoop(
                     builder.name + "-peer", PacedIoHandler.createPeerFactory(eventLoop), onUncaughtException);
-            var transport = new NettyTransport(
-                    new HostResolver(loop, builder.hostLookup), loop, tlsContexts, builder.networkId);
-            threads.add(
-                    new PeerThread(loop, transport, new RpcCallSender(loop::schedule, builder.networkId, transport)));
+            threads.add(addSender(builder, loop, new HostResolver(loop, builder.hostLookup)));
         }
+        this.eventLoopOrganization = builder.servesOwnOrganizationOnEventLoop && builder.identity != null
+                ? builder.identity.getOrganization()
+                : null;
+        if (eventLoopOrganization != null) {
+            threadsByOrganization.put(eventLoopOrganization, addSender(builder, eventLoop, eventLoopResolver));
+        }
+    }
+
+    private PeerThread addSender(EnvironmentBuilder builder, EventLoop loop, HostResolver resolver) {
+        var transport = new NettyTransport(resolver, loop, tlsContexts, builder.networkId);
+        senders.add(new PeerThread(loop, transport, new RpcCallSender(loop::schedule, builder.networkId, transport)));
+        return senders.getLast();
     }
 
     @Override
     public <R> void call(
             Endpoint endpoint, EncodedRequest<R> request, Duration timeout, Consumer<CallResult<R>> callback) {
         PeerThread thread = selectThread(endpoint.organization());
+        if (thread.loop().isCurrentThread()) {
+            thread.sender().call(endpoint, request, timeout, callback);
+            return;
+        }
         thread.loop()
                 .execute(() -> thread.sender()
                         .call(endpoint, request, timeout, result -> eventLoop.execute(() -> callback.accept(result))));
@@ -64,18 +85,21 @@ final class PeerThreads implements CallSender {
     @Override
     public void trustOrganization(OrganizationTrust trust) {
         if (tlsContexts.trustOrganization(trust)) {
-            threads.forEach(
+            senders.forEach(
                     thread -> thread.loop().execute(() -> thread.transport().replaceConnections(trust.organization())));
         }
     }
 
     /** See {@link NettyTransport#replaceAllConnections}. */
     void replaceAllConnections() {
-        threads.forEach(thread -> thread.loop().execute(thread.transport()::replaceAllConnections));
+        senders.forEach(thread -> thread.loop().execute(thread.transport()::replaceAllConnections));
     }
 
-    /** Returns the thread for a connection that another node has opened. Thread-safe. */
-    EventLoopGroup selectInboundThread() {
+    /** Returns the thread for a connection that {@code caller}, another node, has opened. Thread-safe. */
+    EventLoopGroup selectInboundThread(Caller caller) {
+        if (eventLoopOrganization != null && eventLoopOrganization.equals(caller.organization())) {
+            return eventLoop.getGroup();
+        }
         return threads.get(Math.floorMod(inboundCount.getAndIncrement(), threads.size()))
                 .loop()
                 .getGroup();

@@ -91,9 +91,10 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
                 name + "-loop",
                 builder.pacesEventLoop ? PacedIoHandler.createClientFactory() : NettyChannels.createIoHandlerFactory(),
                 onUncaughtException);
+        this.resolver = new HostResolver(eventLoop, builder.hostLookup);
         this.peerThreads = builder.peerThreadCount == 0
                 ? null
-                : new PeerThreads(builder, eventLoop, tlsContexts, onUncaughtException);
+                : new PeerThreads(builder, eventLoop, resolver, tlsContexts, onUncaughtException);
         this.ioThreads = builder.ioThreadCount == 0
                 ? eventLoop.getGroup()
                 : new MultiThreadIoEventLoopGroup(
@@ -110,7 +111,6 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
         this.diskThreads = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name(name + "-disk-", 0).daemon().factory());
         String organization = builder.identity == null ? null : builder.identity.getOrganization();
-        this.resolver = new HostResolver(eventLoop, builder.hostLookup);
         if (peerThreads == null) {
             var transport = new NettyTransport(resolver, eventLoop, tlsContexts, networkId);
             this.network = new RpcNetwork(this, networkId, organization, transport);

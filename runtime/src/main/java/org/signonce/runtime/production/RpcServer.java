@@ -59,12 +59,12 @@ final class RpcServer {
     }
 
     /** Takes the connection of another node off the paced threads, where its requests would wait behind those of terminals. */
-    void movePeerConnection(ServerConnection connection) {
+    void movePeerConnection(ServerConnection connection, Caller caller) {
         if (peerThreads != null || !eventLoop.isCurrentThread()) {
             ChannelMigration.migrateChannel(
                     connection.channel,
                     connection,
-                    peerThreads == null ? eventLoop.getGroup() : peerThreads.selectInboundThread());
+                    peerThreads == null ? eventLoop.getGroup() : peerThreads.selectInboundThread(caller));
         }
     }
 

@@ -48,7 +48,7 @@ final class ServerConnection extends FramedConnection {
         session = new Session(caller, account);
         channel.closeFuture().addListener(_ -> server.getQuotas().closeAccount(caller, account));
         if (!caller.isAnonymous()) {
-            server.movePeerConnection(this);
+            server.movePeerConnection(this, caller);
         }
     }
 

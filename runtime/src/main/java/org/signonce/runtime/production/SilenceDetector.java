@@ -13,13 +13,30 @@ final class SilenceDetector {
 
     private static final long PONG_TIMEOUT_NANOS = Duration.ofMillis(15).toNanos();
 
+    /**
+     * A client that has had input on any connection within this time has not been idle, so its NAT has forgotten nothing. An overloaded
+     * server or link is far more likely, and the pings and handshakes of all its clients would prolong that.
+     */
+    private static final long MIN_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final EventLoop eventLoop;
     private final ClientSocket socket;
+    private final InputClock inputClock;
     private final Runnable onSilence;
     private State state = State.IDLE;
     private long roundTripNanos;
     private long firstWriteNanos;
+    private long pingNanos;
     private boolean isTimerRunning;
+
+    /** The time of the last input on any connection of one client. */
+    static final class InputClock {
+        private long lastInputNanos;
+
+        private void recordInput() {
+            lastInputNanos = System.nanoTime();
+        }
+    }
 
     private enum State {
         /** The server has responded since the last write. */
@@ -30,9 +47,11 @@ final class SilenceDetector {
     }
 
     /** Call this just after the handshake, whose duration is the first bound on the round trip. */
-    SilenceDetector(EventLoop eventLoop, ClientSocket socket, Runnable onSilence) {
+    SilenceDetector(EventLoop eventLoop, ClientSocket socket, InputClock inputClock, Runnable onSilence) {
         this.eventLoop = eventLoop;
         this.socket = socket;
+        this.inputClock = inputClock;
+        inputClock.recordInput();
         this.onSilence = onSilence;
         roundTripNanos = socket.getAgeNanos() / 2;
     }
@@ -41,11 +60,15 @@ final class SilenceDetector {
         if (state == State.IDLE) {
             state = State.WRITTEN;
             firstWriteNanos = nowNanos;
-            scheduleCheck(PING_DELAY_NANOS + roundTripNanos);
+            long delayNanos =
+                    Math.max(PING_DELAY_NANOS + roundTripNanos, MIN_IDLE_NANOS - (nowNanos - inputClock.lastInputNanos));
+            pingNanos = nowNanos + delayNanos;
+            scheduleCheck(delayNanos);
         }
     }
 
     void recordInput() {
+        inputClock.recordInput();
         state = State.IDLE;
     }
 
@@ -111,6 +134,6 @@ final class SilenceDetector {
 
     /** Returns the time until a ping is due. */
     private long getRemainingNanos() {
-        return firstWriteNanos + PING_DELAY_NANOS + roundTripNanos - System.nanoTime();
+        return pingNanos - System.nanoTime();
     }
 }

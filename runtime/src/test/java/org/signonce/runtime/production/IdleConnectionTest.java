@@ -103,6 +103,21 @@ class IdleConnectionTest {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
     }
 
+    /** A terminal uses each of its many connections only now and then, and a saturated link makes one seem silent. */
+    @Test
+    void shouldNotReplaceAnIdleSocketAtOnceWhileAnotherHasInput() {
+        LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+        long startNanos = System.nanoTime();
+        client.<CallResult<byte[]>>await(
+                        callback -> client.getNetwork().call(fixture.endpoint, ECHO, new byte[0], TIMEOUT, callback))
+                .getOrThrow();
+        nat.forgetConnections();
+
+        submit(ECHO.asRepeatable(), new byte[0]).join().getOrThrow();
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
+    }
+
     @Test
     void shouldKeepTheConnectionToAPausedServer() {
         fixture.server.execute(

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -58,8 +59,9 @@ class IoThreadsTest {
     }
 
     /** The requests follow the handshake directly, so they arrive while their connection changes threads. */
-    @Test
-    void shouldDecodeTheMessagesOfNodesOnPeerThreadsAndKeepTheirOrder() {
+    @ParameterizedTest
+    @CsvSource({"false, test-peer", "true, test-loop"})
+    void shouldDecodeTheMessagesOfNodesOffTheIoThreadsAndKeepTheirOrder(boolean isOwnOrganization, String threadName) {
         try (var fixture = new TransportFixture(/* ioThreadCount= */ 2)) {
             Set<String> decodingThreads = ConcurrentHashMap.newKeySet();
             var codec = new Codec<Long>(ByteWriter::writeLong, reader -> {
@@ -71,7 +73,7 @@ class IoThreadsTest {
                     fixture.server.getNetwork().register(method, (_, index, responder) -> responder.respond(index)));
 
             for (int clientIndex = 0; clientIndex < 20; clientIndex++) {
-                ProductionEnvironment client = fixture.createEnvironment(TransportFixture.BETA.issue("node"));
+                ProductionEnvironment client = fixture.createEnvironment((isOwnOrganization ? TransportFixture.ALPHA : TransportFixture.BETA).issue("node"));
                 Set<Thread> callbackThreads = ConcurrentHashMap.newKeySet();
                 List<Long> replies = client.await(onReplies -> {
                     List<Long> indexes = new ArrayList<>();
@@ -89,7 +91,7 @@ class IoThreadsTest {
                 assertThat(replies).isSorted().doesNotHaveDuplicates();
                 assertThat(callbackThreads).containsExactly(client.<Thread>callOnLoop(Thread::currentThread));
             }
-            assertThat(decodingThreads).allMatch(name -> name.startsWith("test-peer"));
+            assertThat(decodingThreads).allMatch(name -> name.startsWith(threadName));
         }
     }
 

@@ -74,6 +74,7 @@ final class TransportFixture implements AutoCloseable {
         EnvironmentBuilder builder = ProductionEnvironment.builder("test", NETWORK_ID)
                 .setIoThreadCount(ioThreadCount)
                 .setPeerThreadCount(ioThreadCount > 1 ? ioThreadCount : 0)
+                .serveOwnOrganizationOnEventLoop()
                 .trustOrganization("alpha", ALPHA.getCertificatePem())
                 .trustOrganization("beta", BETA.getCertificatePem());
         environments.add((identity == null ? builder : builder.setIdentity(identity)).build());
