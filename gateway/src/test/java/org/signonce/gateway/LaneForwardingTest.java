@@ -194,8 +194,7 @@ class LaneForwardingTest {
         assertThat(outcomes)
                 .hasSize(40)
                 .containsOnly(PaymentOutcome.ACCEPTED, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED));
-        // The last gateway to refuse has the highest weight.
-        assertThat(listForwardTargets()).containsExactly(3, 4, 5, 5, 5);
+        assertThat(listForwardTargets()).containsExactly(3, 4, 5, 3, 3);
         assertThat(listVoteSources()).containsExactly(3, 4, 5);
     }
 

@@ -1,6 +1,8 @@
 package org.signonce.gateway;
 
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.signonce.runtime.Cancellable;
 
 /**
@@ -17,15 +19,21 @@ enum ThreeSiteFault {
         return fleet.getGatewayMachine(2)::resume;
     }),
     GATEWAY_WITHOUT_POWER(fleet -> cutPower(fleet, 0)),
-    GATEWAY_STARVED(fleet -> fleet.starveGateway(0, 0.5)),
-    GATEWAY_STARVED_AND_PEER_WITHOUT_POWER(fleet -> combine(fleet.starveGateway(0, 0.5), cutPower(fleet, 1))),
+    GATEWAY_STARVED(fleet -> fleet.starveGateway(0, 0.5, 100)),
+    GATEWAY_STARVED_AND_PEER_WITHOUT_POWER(fleet -> combine(fleet.starveGateway(0, 0.5, 100), cutPower(fleet, 1))),
     /** The shares are those of the worst hosts in the fourth full-size run. Two of the gateways are in one lane. */
     FIVE_GATEWAYS_STARVED(fleet -> combine(
-            fleet.starveGateway(0, 0.5),
-            fleet.starveGateway(4, 0.4),
-            fleet.starveGateway(5, 0.25),
-            fleet.starveGateway(8, 0.25),
-            fleet.starveGateway(9, 0.2)));
+            fleet.starveGateway(0, 0.5, 100),
+            fleet.starveGateway(4, 0.4, 100),
+            fleet.starveGateway(5, 0.25, 100),
+            fleet.starveGateway(8, 0.25, 100),
+            fleet.starveGateway(9, 0.2, 100))),
+    /** Hosts usually withhold slices of at most 20 ms. */
+    EVERY_GATEWAY_STARVED(fleet -> combine(IntStream.range(0, fleet.fixture.gateways.length)
+            .mapToObj(index -> fleet.starveGateway(index, 0.05 + 0.1 * (index * 3 % 5), 20))
+            .toArray(Cancellable[]::new))),
+    SLOW_OPERATORS(fleet -> fleet.delayVotes(50)),
+    VERY_SLOW_OPERATORS(fleet -> fleet.delayVotes(150));
 
     static final int START_SECONDS = 2;
     static final int END_SECONDS = START_SECONDS + 7;
@@ -44,17 +52,21 @@ enum ThreeSiteFault {
         var fleet = new ThreeSiteFleet(seed);
         fleet.runLoad(START_SECONDS);
         Cancellable fault = starter.apply(fleet);
+        fleet.resetRequestCounts();
         fleet.runLoad(END_SECONDS - START_SECONDS);
+        Map<String, Integer> requestCounts = fleet.getRequestCountsByMethod();
         fault.cancel();
         fleet.runLoad(LOAD_SECONDS - END_SECONDS);
         fleet.finishTaps();
         System.out.printf(
-                "%s, seed %d:%n  first 3 s: %s%n  next 4 s:  %s%n  after it:  %s%n",
+                "%s, seed %d:%n  first 3 s: %s%n  next 4 s:  %s%n  after it:  %s%n  requests for its %d taps: %s%n",
                 this,
                 seed,
                 ThreeSiteFleet.describeAttempts(fleet.listAttempts(START_SECONDS - 1, START_SECONDS + 3)),
                 ThreeSiteFleet.describeAttempts(fleet.listAttempts(START_SECONDS + 3, END_SECONDS)),
-                ThreeSiteFleet.describeAttempts(fleet.listAttempts(END_SECONDS, LOAD_SECONDS)));
+                ThreeSiteFleet.describeAttempts(fleet.listAttempts(END_SECONDS, LOAD_SECONDS)),
+                fleet.listAttempts(START_SECONDS, END_SECONDS).size(),
+                requestCounts);
         return fleet;
     }
 

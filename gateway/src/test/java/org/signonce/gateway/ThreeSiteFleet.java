@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -33,7 +34,7 @@ import org.signonce.runtime.simulated.Simulation;
  */
 final class ThreeSiteFleet {
     static final int SITE_COUNT = 3;
-    static final int LANE_COUNT = 6;
+    static final int LANE_COUNT = Integer.getInteger("signonce.gateway.lanes", 6);
 
     private static final int TERMINAL_COUNT = 150;
     private static final int PLAIN_TERMINAL_COUNT = TERMINAL_COUNT / 10;
@@ -62,6 +63,7 @@ final class ThreeSiteFleet {
     private final List<Payer> payers = new ArrayList<>();
     private final List<Gate> gates = new ArrayList<>();
     private final List<Attempt> attempts = new ArrayList<>();
+    private final Map<String, Integer> requestCountsByMethod = new TreeMap<>();
     private final long startMillis;
 
     @FunctionalInterface
@@ -98,6 +100,11 @@ final class ThreeSiteFleet {
         createPayers();
         IntStream.range(0, TERMINAL_COUNT).forEach(this::addTerminal);
         startMillis = fixture.getNowMillis();
+        simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && message.source().host().startsWith("terminal")) {
+                requestCountsByMethod.merge(message.request().method().name(), 1, Integer::sum);
+            }
+        });
     }
 
     private void createPayers() {
@@ -207,6 +214,15 @@ final class ThreeSiteFleet {
                 .toList();
     }
 
+    void resetRequestCounts() {
+        requestCountsByMethod.clear();
+    }
+
+    /** Returns how many requests the terminals have sent since the last reset. */
+    Map<String, Integer> getRequestCountsByMethod() {
+        return new TreeMap<>(requestCountsByMethod);
+    }
+
     static double computeSuccessRatio(Stream<Attempt> selected) {
         return selected.mapToInt(attempt -> attempt.isAccepted ? 1 : 0)
                 .average()
@@ -240,11 +256,16 @@ final class ThreeSiteFleet {
                 .mapToObj(lane -> getGatewayMachine(SITE_COUNT * lane + site))
                 .toList();
         machines.forEach(SimulatedMachine::pause);
-        fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(15));
+        Cancellable voteDelay = delayVotes(15);
         return () -> {
             machines.forEach(SimulatedMachine::resume);
-            fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ZERO);
+            voteDelay.cancel();
         };
+    }
+
+    Cancellable delayVotes(int delayMillis) {
+        fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(delayMillis));
+        return () -> fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ZERO);
     }
 
     /** Starts a stopped gateway, which has half of its speed for {@code warmUpSeconds}. */
@@ -260,22 +281,23 @@ final class ThreeSiteFleet {
         });
     }
 
-    /** Makes the host withhold {@code withheldShare} of a gateway's CPU time, in slices of 5 to 100 ms. */
-    Cancellable starveGateway(int index, double withheldShare) {
+    /** Makes the host withhold {@code withheldShare} of a gateway's CPU time, in slices of a twentieth to all of {@code maxSliceMillis}. */
+    Cancellable starveGateway(int index, double withheldShare, int maxSliceMillis) {
         boolean[] isCancelled = {false};
-        scheduleSlice(getGatewayMachine(index), withheldShare, isCancelled);
+        scheduleSlice(getGatewayMachine(index), withheldShare, 1_000L * maxSliceMillis, isCancelled);
         return () -> isCancelled[0] = true;
     }
 
-    private void scheduleSlice(SimulatedMachine machine, double withheldShare, boolean[] isCancelled) {
+    private void scheduleSlice(SimulatedMachine machine, double withheldShare, long maxMicros, boolean[] isCancelled) {
         if (!isCancelled[0]) {
-            long pausedMicros = random.nextLong(5_000, 100_000);
-            long runningMicros = (long) (random.nextLong(5_000, 100_000) * (1 - withheldShare) / withheldShare);
+            long pausedMicros = random.nextLong(maxMicros / 20, maxMicros);
+            long runningMicros =
+                    (long) (random.nextLong(maxMicros / 20, maxMicros) * (1 - withheldShare) / withheldShare);
             machine.pause();
             simulation.schedule(Duration.ofNanos(1_000 * pausedMicros), machine::resume);
             simulation.schedule(
                     Duration.ofNanos(1_000 * (pausedMicros + runningMicros)),
-                    () -> scheduleSlice(machine, withheldShare, isCancelled));
+                    () -> scheduleSlice(machine, withheldShare, maxMicros, isCancelled));
         }
     }
 }

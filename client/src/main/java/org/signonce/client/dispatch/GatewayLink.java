@@ -39,6 +39,8 @@ final class GatewayLink {
     /** A gateway that is reported silent for longer may restart, so it must answer a probe before it gets payments again. */
     private static final long MAX_REPORTED_SILENCE_MILLIS = 1_000;
 
+    private static final int MIN_PROBED_PERCENT = 10;
+
     /** From best to worst. */
     enum State {
         READY,
@@ -191,6 +193,15 @@ final class GatewayLink {
         });
     }
 
+    /**
+     * A probe of a paused gateway would time out and close the connection. One that is warming up has a low weight, and gets only the probe
+     * that opens the connection.
+     */
+    private boolean isProbeUseless() {
+        boolean isWarmingUp = state == State.DEGRADED && getWeightPercent() < MIN_PROBED_PERCENT;
+        return (isReportedSilent() || isWarmingUp) && !router.areAllDown();
+    }
+
     private void scheduleRecovery(Duration delay) {
         if (isRecovering) {
             return;
@@ -201,8 +212,7 @@ final class GatewayLink {
                 isRecovering = false;
                 isFailureForgotten = state != State.READY;
                 state = State.READY;
-            } else if (isReportedSilent() && !router.areAllDown()) {
-                // A probe that times out closes the connection, which a paused gateway could keep.
+            } else if (isProbeUseless()) {
                 isRecovering = false;
                 scheduleRecovery(backoff.nextDelay());
             } else {

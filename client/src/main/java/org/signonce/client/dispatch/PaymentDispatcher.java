@@ -41,6 +41,7 @@ public final class PaymentDispatcher {
     private final TapThrottle throttle;
     private final WeightFollower follower;
     private final HedgePolicy hedgePolicy;
+    private final HedgeBudget hedgeBudget;
     private final OverloadFailover failover;
     private final long hedgeDelayMillis;
     private final SequencedMap<GatewayLink, Call> unsentCalls = new LinkedHashMap<>();
@@ -96,6 +97,7 @@ public final class PaymentDispatcher {
         this.follower = new WeightFollower(environment, throttle, this::applyWeights);
         this.failover = new OverloadFailover(environment);
         this.hedgePolicy = new HedgePolicy(environment, router, hedgeDelayMillis);
+        this.hedgeBudget = new HedgeBudget(environment);
         this.hedgeDelayMillis = hedgeDelayMillis;
     }
 
@@ -282,7 +284,8 @@ public final class PaymentDispatcher {
         private void handleTimer(long hedgeMillis) {
             long nowMillis = environment.getMonotonicMillis();
             expireDispatches(nowMillis);
-            if (nowMillis >= hedgeMillis) {
+            // Without weights, only hedges show which gateway is slow.
+            if (nowMillis >= hedgeMillis && (hedgeBudget.allowsHedge() || !follower.isEnabled())) {
                 hedgeDispatches();
             }
             scheduleTimer(nowMillis, nowMillis >= hedgeMillis ? Long.MAX_VALUE : hedgeMillis);
@@ -341,7 +344,11 @@ public final class PaymentDispatcher {
             if (isLate) {
                 finishAtDeadline(dispatch);
             } else if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
-                recordSilence(dispatch, dispatch.gateways.indexOf(link.endpoint));
+                int attemptIndex = dispatch.gateways.indexOf(link.endpoint);
+                if (attemptIndex == 0) {
+                    hedgeBudget.recordPayment(dispatch.isHedged);
+                }
+                recordSilence(dispatch, attemptIndex);
                 dispatch.finish(outcome);
             } else {
                 boolean hasTimeLeft = dispatch.deadlineMillis - nowMillis > 2 * REPLY_MARGIN_MILLIS;

@@ -26,6 +26,10 @@ final class WeightFollower implements GatewayClient.AdviceFollower {
         this.weightListener = weightListener;
     }
 
+    boolean isEnabled() {
+        return isEnabled;
+    }
+
     /** Asks {@code gateway} whether weights are available, unless that is known or has been asked recently. */
     void queryAvailability(Endpoint gateway) {
         if (isEnabled || environment.getMonotonicMillis() < nextQueryMillis) {

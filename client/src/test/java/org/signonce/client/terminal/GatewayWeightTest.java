@@ -71,11 +71,12 @@ class GatewayWeightTest {
         dispatchForSeconds(8);
         assertThat(destinations).isNotEmpty().doesNotContain(ownGateway);
 
-        gateways.weightPercentByGateway.clear();
+        gateways.weightPercentByGateway.put(ownGateway, 3);
         gateways.coldGateways.add(ownGateway);
-        dispatchForSeconds(5);
-        assertThat(countOwnSelectionsOfThousand()).isZero();
+        dispatchForSeconds(20);
+        assertThat(destinations).containsOnlyOnce(ownGateway);
 
+        gateways.weightPercentByGateway.clear();
         gateways.coldGateways.clear();
         dispatchForSeconds(5);
         assertThat(countOwnSelectionsOfThousand()).isEqualTo(1_000);
@@ -87,6 +88,22 @@ class GatewayWeightTest {
                 gateway -> gateways.weightPercentByGateway.put(gateway, GatewayWeight.SILENT_PERCENT));
 
         dispatchForSeconds(8);
+    }
+
+    /** Each slow payment follows a fast one, so the last latency never postpones its hedge. */
+    @Test
+    void wastesFewHedgesOnAGatewayThatIsOftenSlowAndHedgesAgainLater() {
+        gateways.submissions.clear();
+        for (int index = 0; index < 200; index++) {
+            gateways.delayByGateway.put(ownGateway, Duration.ofMillis(index % 2 == 0 ? 170 : 90));
+            dispatchPayment();
+        }
+        assertThat(gateways.submissions).hasSizeLessThan(215);
+
+        fixture.runMillis(5_000);
+        fixture.getMachine(ownGateway).pause();
+
+        dispatchPayment();
     }
 
     private long countOwnSelectionsOfThousand() {

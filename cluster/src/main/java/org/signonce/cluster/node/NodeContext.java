@@ -89,7 +89,10 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
                 .setIdentity(identity)
                 .openDataDirectory(getDataDirectory());
         return switch (config.role()) {
-            case GATEWAY -> builder.setIoThreadCount(GATEWAY_IO_THREADS).setPeerThreadCount(computePeerThreadCount()).serveOwnOrganizationOnEventLoop();
+            case GATEWAY ->
+                builder.setIoThreadCount(GATEWAY_IO_THREADS)
+                        .setPeerThreadCount(computePeerThreadCount())
+                        .serveOwnOrganizationOnEventLoop();
             case LEDGER -> builder.setPeerThreadCount(Math.min(1, computePeerThreadCount()));
             case GUARANTOR, WATCHTOWER -> builder;
         };

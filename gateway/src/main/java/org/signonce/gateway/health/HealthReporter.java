@@ -40,6 +40,9 @@ public final class HealthReporter {
     private static final long BUSY_MEMORY_MILLIS = 3_000;
     private static final long BROADCAST_INTERVAL_MILLIS = WeightTable.VALIDITY_MILLIS / 3;
 
+    /** A smaller change of the weight waits for the next periodic broadcast. */
+    private static final int MIN_BROADCAST_CHANGE_PERCENT = 15;
+
     /** What a standby adds to a payment by forwarding it, besides the round trip between the sites. */
     private static final long FORWARDING_MILLIS = 15;
 
@@ -258,8 +261,8 @@ public final class HealthReporter {
         table.recordReport(report);
         EncodedRequest<Long> request = EncodedRequest.of(HealthReport.METHOD, report);
         peers.forEach(peer -> environment.getNetwork().call(peer.endpoint, request, CALL_TIMEOUT, _ -> {}));
-        boolean hasChanged =
-                report.weightPercent() != broadcastPercent || report.silentMemberMask() != broadcastSilentMask;
+        boolean hasChanged = report.silentMemberMask() != broadcastSilentMask
+                || Math.abs(report.weightPercent() - broadcastPercent) >= MIN_BROADCAST_CHANGE_PERCENT;
         boolean needsRenewal =
                 broadcastPercent < GatewayWeight.FULL_PERCENT || broadcastSilentMask != 0 || isLaneImpaired;
         if (hasChanged || (needsRenewal && nowMillis >= nextBroadcastMillis)) {

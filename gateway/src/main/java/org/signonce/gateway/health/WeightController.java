@@ -35,9 +35,8 @@ final class WeightController {
     private static final double HOPELESS_SHARE = 0.9;
 
     private final int deadlineMillis;
-    private double sampleCount;
-    private double sumMillis;
-    private double squareSum;
+    private final LatencyMoments recent = new LatencyMoments();
+    private final LatencyMoments sinceUpdate = new LatencyMoments();
     private int percent = GatewayWeight.FULL_PERCENT;
 
     WeightController(int deadlineMillis) {
@@ -46,18 +45,13 @@ final class WeightController {
 
     void recordLatency(long latencyMillis) {
         double cappedMillis = Math.min(latencyMillis, deadlineMillis);
-        sampleCount++;
-        sumMillis += cappedMillis;
-        squareSum += cappedMillis * cappedMillis;
+        recent.addLatency(cappedMillis);
+        sinceUpdate.addLatency(cappedMillis);
     }
 
     /** Returns the recent mean plus two standard deviations, or 0 without recent taps. */
     int getTailLatencyMillis() {
-        if (sampleCount < MIN_SAMPLE_COUNT) {
-            return 0;
-        }
-        double meanMillis = sumMillis / sampleCount;
-        return (int) (meanMillis + 2 * Math.sqrt(Math.max(0, squareSum / sampleCount - meanMillis * meanMillis)));
+        return (int) recent.computeTailMillis(MIN_SAMPLE_COUNT);
     }
 
     int getPercent() {
@@ -74,14 +68,14 @@ final class WeightController {
         double targetMillis = Math.max(SAFE_SHARE * deadlineMillis, (double) alternativeMillis);
         if (alternativeMillis >= HOPELESS_SHARE * deadlineMillis) {
             percent = Math.min(GatewayWeight.FULL_PERCENT, percent + FAST_INCREASE_PERCENT);
-        } else if (tailMillis > targetMillis) {
+        } else if (tailMillis <= targetMillis) {
+            percent = Math.min(GatewayWeight.FULL_PERCENT, percent + INCREASE_PERCENT);
+        } else if (!isReady || sinceUpdate.computeTailMillis(1) > targetMillis) {
+            // Only new late taps lower the weight, or one short stall would do so in each update that remembers it.
             double factor = Math.clamp(targetMillis / tailMillis, MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR);
             percent = Math.max(MIN_PERCENT, (int) (factor * percent));
-        } else {
-            percent = Math.min(GatewayWeight.FULL_PERCENT, percent + INCREASE_PERCENT);
         }
-        sampleCount *= DECAY_FACTOR;
-        sumMillis *= DECAY_FACTOR;
-        squareSum *= DECAY_FACTOR;
+        recent.applyDecay(DECAY_FACTOR);
+        sinceUpdate.applyDecay(0);
     }
 }

@@ -35,6 +35,18 @@ class WeightControllerTest {
     }
 
     @Test
+    void oneShortStallLowersTheWeightOnce() {
+        runUpdates(10, 90, 130);
+        runUpdates(1, 300, 130);
+        int percentAfterStall = controller.getPercent();
+
+        runUpdates(5, 90, 130);
+
+        assertThat(percentAfterStall).isBetween(50, 90);
+        assertThat(controller.getPercent()).isGreaterThanOrEqualTo(percentAfterStall);
+    }
+
+    @Test
     void oneLateTapOfAnIdleGatewayMovesNothing() {
         controller.recordLatency(300);
         controller.updateWeight(true, 0);

@@ -60,8 +60,8 @@ final class SilenceDetector {
         if (state == State.IDLE) {
             state = State.WRITTEN;
             firstWriteNanos = nowNanos;
-            long delayNanos =
-                    Math.max(PING_DELAY_NANOS + roundTripNanos, MIN_IDLE_NANOS - (nowNanos - inputClock.lastInputNanos));
+            long delayNanos = Math.max(
+                    PING_DELAY_NANOS + roundTripNanos, MIN_IDLE_NANOS - (nowNanos - inputClock.lastInputNanos));
             pingNanos = nowNanos + delayNanos;
             scheduleCheck(delayNanos);
         }

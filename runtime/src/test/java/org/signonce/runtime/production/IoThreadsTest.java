@@ -73,7 +73,8 @@ class IoThreadsTest {
                     fixture.server.getNetwork().register(method, (_, index, responder) -> responder.respond(index)));
 
             for (int clientIndex = 0; clientIndex < 20; clientIndex++) {
-                ProductionEnvironment client = fixture.createEnvironment((isOwnOrganization ? TransportFixture.ALPHA : TransportFixture.BETA).issue("node"));
+                ProductionEnvironment client = fixture.createEnvironment(
+                        (isOwnOrganization ? TransportFixture.ALPHA : TransportFixture.BETA).issue("node"));
                 Set<Thread> callbackThreads = ConcurrentHashMap.newKeySet();
                 List<Long> replies = client.await(onReplies -> {
                     List<Long> indexes = new ArrayList<>();
