@@ -278,6 +278,7 @@ and mark the entries that it supersedes.
 - [Cost of the safety rules](measurements/cost-of-the-safety-rules.md)
 - [Real machines, up to full scale](measurements/full-scale.md)
 - [What a transfer costs the ledger and the watchtowers](measurements/ledger-cost.md)
+- [The headroom of a ledger partition](measurements/ledger-headroom.md)
 - [The code against its libraries](measurements/library-audit.md)
 - [Measurements of the first release](measurements/measurements-of-the-first-release.md)
 - [The peak workload against the first release](measurements/peak-against-the-first-release.md)

@@ -31,6 +31,22 @@ A guarantor asks only about records that are a minute old, so the lookups began 
 
 *Late* means that a gateway's bundle has waited for more than 500 ms within the last 4 s.
 
+## Measurements
+
+`LedgerBenchmark DIRECTORY 2000000 20000 SECONDS 2` at 36-of-60 in bundles of 100, with `-DfailedPercent=40 -DlookupRate=200000`, on six cores of a shared Zen 3 machine that also ran the client.
+The runs alternated. The figures are from the last of three rounds. A failed bundle's time includes its reversal and its two queries.
+
+| `proofRate` | The loop's time for a transfer, before | After | Receipt p99, before | After |
+|---|---|---|---|---|
+| 10,000 | 41.1 µs | 24.3 µs | 2,904 ms | 157 ms |
+| 20,000 | 51.9 and 48.4 µs | 26.1 and 24.2 µs | 2,101 and 1,057 ms | 468 and 238 ms |
+
+At 20,000 transfers a second, 50 µs is the whole loop. The old code fell behind in four of six rounds at the higher rate, and the new code in none. The new code still had slow rounds: a p99 of 1.6 to 6.3 s in the first 10 s
+of the JVM, against 4.1 to 11.8 s, and once 3.0 s in a second round, against 4.1 and 0.6 s. The benchmark does not count the queries that were refused.
+
+The fixes were measured together. By the workers' CPU time, which rose by 14 to 19 µs, signing off the loop is about three quarters of the gain here. The benchmark's client never backs off, so it does not show the
+starvation of certificates; `LedgerOverloadTest` does. [The loop of a healthy partition](../measurements/ledger-headroom.md) has the later changes.
+
 ## Weighed and not built
 
 | Option | Why not |
