@@ -33,10 +33,8 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.rpc.CallResult;
 
-/** Production terminals and gateways with the default batch interval of 30 s. It records each failed tap and counts each request. */
+/** Production terminals and gateways by default with batches of 30 s. It records each failed tap and counts each request. */
 final class FailedTapFixture {
-    static final long BATCH_INTERVAL_MILLIS = 30_000;
-
     private static final int TERMINAL_COUNT = 100;
     private static final int PAYER_COUNT = 200;
     private static final Duration TAP_TIMEOUT = Duration.ofMillis(GatewayFixture.TIMEOUT_MILLIS);
@@ -46,19 +44,25 @@ final class FailedTapFixture {
     final List<FailedTap> failedTaps = new ArrayList<>();
     int acceptedCount;
 
+    private final int deadlineBatchCount;
     private final RandomGenerator random;
     private final List<Gate> gates = new ArrayList<>();
     private final Map<Integer, Long> requestCountsByMethodId = new HashMap<>();
 
     private record Gate(TerminalHost host, GatewayCredential credential) {}
 
-    /** @param deadlineHeight the second batch that begins after the failure */
+    /** @param deadlineHeight the second batch that begins after the failure, or the one that completes 15 s of shorter ones */
     record FailedTap(Spend spend, long deadlineHeight) {}
 
     /** The terminals ignore the gateways' advice. */
     FailedTapFixture(long seed, int groupCount, int threshold, int committeeSize) {
+        this(seed, groupCount, threshold, committeeSize, 30_000);
+    }
+
+    FailedTapFixture(long seed, int groupCount, int threshold, int committeeSize, long batchIntervalMillis) {
+        deadlineBatchCount = (int) Math.max(2, Math.ceilDiv(15_000, batchIntervalMillis));
         network = new GatewayFixture(
-                seed, Map.of(), groupCount, new TestNetwork(seed, threshold, committeeSize), BATCH_INTERVAL_MILLIS);
+                seed, Map.of(), groupCount, new TestNetwork(seed, threshold, committeeSize), batchIntervalMillis);
         network.takesForwards = true;
         random = network.simulation.getRandom();
         fundPayers();
@@ -106,14 +110,14 @@ final class FailedTapFixture {
             } else {
                 long openHeight =
                         network.directory.parameters().getFirstHeightAtOrAfter(network.simulation.getWallMillis());
-                failedTaps.add(new FailedTap(payment.spend(), openHeight + 2));
+                failedTaps.add(new FailedTap(payment.spend(), openHeight + deadlineBatchCount));
             }
         });
     }
 
     /** Runs until every deadline has passed, and returns how many failed taps were not paid back by theirs. */
     long countLateReturns() {
-        network.runBatches(3);
+        network.runBatches(deadlineBatchCount + 1);
         List<Spend> spends = failedTaps.stream().map(FailedTap::spend).toList();
         List<SpendStatus> statuses = network.simulation
                 .<CallResult<List<SpendStatus>>>await(callback -> network.ledger.getSpendStatuses(spends, callback))

@@ -15,19 +15,20 @@ import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.SimulatedNetwork;
 
-/** The money of every failed tap is back in the second batch that begins after it, with batches of 30 s. */
+/** The money of every failed tap is back in the second batch that begins after it. */
 @Tag("slow")
 class ReturnDeadlineTest {
     /** The guarantors have spare capacity, but their latency varies as on starved hosts. */
-    @Test
-    void returnsKeepUpWhileMostTapsFailForMinutes() {
-        var fixture = new FailedTapFixture(1, 1, 3, 5);
+    @ParameterizedTest
+    @CsvSource({"30000, 150", "1500, 50"})
+    void returnsKeepUpWhileMostTapsFail(long batchIntervalMillis, int durationSeconds) {
+        var fixture = new FailedTapFixture(1, 1, 3, 5, batchIntervalMillis);
         RandomGenerator random = fixture.network.simulation.getRandom();
         fixture.runTaps(50, 5);
         fixture.network.guarantors.forEach(
                 guarantor -> guarantor.randomDelay = () -> Duration.ofMillis(100 + random.nextLong(600)));
 
-        fixture.runTaps(150, 150);
+        fixture.runTaps(150, durationSeconds);
 
         assertThat(fixture.failedTaps).hasSizeGreaterThan(2 * fixture.acceptedCount);
         assertThat(fixture.countLateReturns()).isZero();

@@ -34,6 +34,11 @@ public final class ReturnBudget {
     /** The spends that await votes are at most the spare rate's of this time. Latency is a late signal, and this stops the rate at once. */
     private static final double WINDOW_SECONDS = 0.5;
 
+    /** With more voided spends than this for each accepted payment, there is little to yield to, and returns are overdue sooner. */
+    private static final double MAX_VOIDED_RATIO = 9;
+
+    private static final double VOIDED_MEMORY_MILLIS = 1_000;
+    private static final double BACKOFF_HEADROOM = -0.5;
     private static final long MIN_DRAIN_MILLIS = 1_000;
     private static final double INITIAL_SPARE_RATE = 400;
     private static final double MIN_SPARE_RATE = 20;
@@ -52,6 +57,8 @@ public final class ReturnBudget {
     /** The rate that returns the backlog in time. Overdue returns take no more, so that they displace as few payments as possible. */
     private double requiredRate;
 
+    private double voidedPerSecond;
+    private long lastVoidedMillis;
     private int votingCount;
     private boolean isAcquirerCongested;
     private boolean isOverdue;
@@ -64,6 +71,7 @@ public final class ReturnBudget {
         this.environment = environment;
         this.admission = admission;
         this.maxQueueingMillis = CommitteeLoad.MAX_QUEUEING_SHARE * config.deadlineMillis();
+        this.lastVoidedMillis = environment.getMonotonicMillis();
         this.timing = new ReturnTiming(ledgerBatchMillis);
     }
 
@@ -82,13 +90,20 @@ public final class ReturnBudget {
     public record Backlog(int spendCount, long waitMillis, long ageMillis, double fillRatio) {}
 
     public void updateBacklog(Backlog backlog, boolean isAnyGatewayCongested) {
-        isOverdue = backlog.waitMillis >= timing.getOverdueMillis();
+        boolean failsMostTaps =
+                computeVoidedPerSecond() > MAX_VOIDED_RATIO * Math.max(1, admission.getAcceptedPerSecond());
+        isOverdue = backlog.waitMillis >= (failsMostTaps ? timing.getTargetAgeMillis() / 3 : timing.getOverdueMillis());
         // At a constant rate of failures, the age then settles at two thirds of the target.
         long drainMillis = Math.max(MIN_DRAIN_MILLIS, 2 * (timing.getTargetAgeMillis() - backlog.ageMillis));
         requiredRate = Math.max(MIN_SPARE_RATE, backlog.spendCount * 1e3 / drainMillis);
         double elapsedShare = Math.max((double) backlog.waitMillis / timing.getOverdueMillis(), backlog.fillRatio);
         urgency = Math.clamp((elapsedShare - GROWTH_START_SHARE) / (GROWTH_END_SHARE - GROWTH_START_SHARE), 0, 1);
         isAcquirerCongested = isAnyGatewayCongested;
+    }
+
+    public void recordVoidedSpend() {
+        voidedPerSecond = computeVoidedPerSecond() + 1e3 / VOIDED_MEMORY_MILLIS;
+        lastVoidedMillis = environment.getMonotonicMillis();
     }
 
     /** Returns whether returns must yield to this gateway's payments. That cannot help if none is accepted. */
@@ -129,7 +144,10 @@ public final class ReturnBudget {
         double usedShare = isOverdue || latencyMillis > MAX_LATENCY_MILLIS
                 ? latencyMillis / MAX_LATENCY_MILLIS
                 : (latencyMillis - floor.getMillis()) / getTargetDelayMillis();
-        double headroom = Math.max(-3, 1 - usedShare);
+        // If all rounds so far ran in an overload, their floor hides a queue that the payments show.
+        boolean mayGrow =
+                isOverdue || !admission.isCongested(maxQueueingMillis / 3) || admission.getAcceptedPerSecond() < 1;
+        double headroom = Math.clamp(1 - usedShare, -3, mayGrow ? 1 : BACKOFF_HEADROOM);
         spareRate = Math.clamp(spareRate + GROWTH_PER_SECOND * headroom * spendCount, MIN_SPARE_RATE, MAX_SPARE_RATE);
     }
 
@@ -141,6 +159,11 @@ public final class ReturnBudget {
     /** Notes the change in the number of spends that await votes. */
     public void addVotingSpends(int spendCount) {
         votingCount += spendCount;
+    }
+
+    private double computeVoidedPerSecond() {
+        return voidedPerSecond
+                * StrictMath.exp((lastVoidedMillis - environment.getMonotonicMillis()) / VOIDED_MEMORY_MILLIS);
     }
 
     /** The noise of a slow machine must not keep urgent returns at the least rate. */

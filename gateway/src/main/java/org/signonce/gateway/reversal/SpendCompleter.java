@@ -169,6 +169,7 @@ final class SpendCompleter implements CompletionRound.Listener {
 
     private void deferSpend(Reversal reversal, ReversedSpend reversed, long nowMillis) {
         if (reversal.isVoided() && !reversal.isCompleted()) {
+            budget.recordVoidedSpend();
             deferredSpends.addSpend(
                     routing.getSpendPartition(reversed.signedSpend().spend()), reversed, nowMillis);
         }

@@ -55,7 +55,7 @@ public record ReturnTiming(long batchIntervalMillis) {
 
     /** Returns the age by which a voided spend should be back. The rest of the deadline is for its reversal. */
     public long getTargetAgeMillis() {
-        return interpolateMillis(12_500, 48_000);
+        return interpolateMillis(10_000, 48_000);
     }
 
     private long interpolateMillis(long shortBatchValue, long longBatchValue) {
