@@ -23,10 +23,8 @@ public final class ReturnBudget {
     /** Added near the deadline while the advice can still fall, because a tap that its terminal refuses needs no return. */
     private static final double MAX_ADVISED_RATIO = 2;
 
-    /** The reserved ratio grows linearly while the oldest due return is between these shares of {@link ReturnTiming#getOverdueMillis}. */
-    private static final double GROWTH_START_SHARE = 0.15;
-
-    private static final double GROWTH_END_SHARE = 0.65;
+    /** The reserved ratio grows linearly for this long, from the time at which returns become urgent. */
+    private static final double GROWTH_MILLIS = 7_500;
 
     /** The latency that rounds may reach once returns are overdue. It exceeds the noise of starved hosts, and is half of their timeout. */
     private static final double MAX_LATENCY_MILLIS = 1_000;
@@ -54,8 +52,10 @@ public final class ReturnBudget {
     private final Map<Integer, LatencyFloor> floorsByCommittee = new HashMap<>();
     private double spareRate = INITIAL_SPARE_RATE;
 
-    /** The rate that returns the backlog in time. Overdue returns take no more, so that they displace as few payments as possible. */
+    /** The rate that returns the backlog in time. Returns displace no more payments than this needs. */
     private double requiredRate;
+
+    private double maxSpareRate = MAX_SPARE_RATE;
 
     private double voidedPerSecond;
     private long lastVoidedMillis;
@@ -83,21 +83,23 @@ public final class ReturnBudget {
      * The voided spends that are not returned yet.
      *
      * @param spendCount this gateway's share of them
-     * @param waitMillis for how long the oldest has waited at this gateway, or has been due on the ledger's list
      * @param ageMillis an upper bound on the time since the oldest was voided
-     * @param fillRatio the used share of the fullest queue. A full one would turn reversals away, so this counts like waiting time.
+     * @param fillRatio the used share of the fullest queue. A full one would turn reversals away, so this counts like age.
      */
-    public record Backlog(int spendCount, long waitMillis, long ageMillis, double fillRatio) {}
+    public record Backlog(int spendCount, long ageMillis, double fillRatio) {}
 
     public void updateBacklog(Backlog backlog, boolean isAnyGatewayCongested) {
+        double ageMillis = Math.max((double) backlog.ageMillis, backlog.fillRatio * timing.getTargetAgeMillis());
         boolean failsMostTaps =
                 computeVoidedPerSecond() > MAX_VOIDED_RATIO * Math.max(1, admission.getAcceptedPerSecond());
-        isOverdue = backlog.waitMillis >= (failsMostTaps ? timing.getTargetAgeMillis() / 3 : timing.getOverdueMillis());
+        isOverdue = ageMillis >= (failsMostTaps ? timing.getEarlyOverdueMillis() : timing.getOverdueMillis());
         // At a constant rate of failures, the age then settles at two thirds of the target.
-        long drainMillis = Math.max(MIN_DRAIN_MILLIS, 2 * (timing.getTargetAgeMillis() - backlog.ageMillis));
+        double drainMillis = Math.max(MIN_DRAIN_MILLIS, 2 * (timing.getTargetAgeMillis() - ageMillis));
         requiredRate = Math.max(MIN_SPARE_RATE, backlog.spendCount * 1e3 / drainMillis);
-        double elapsedShare = Math.max((double) backlog.waitMillis / timing.getOverdueMillis(), backlog.fillRatio);
-        urgency = Math.clamp((elapsedShare - GROWTH_START_SHARE) / (GROWTH_END_SHARE - GROWTH_START_SHARE), 0, 1);
+        maxSpareRate = isOverdue
+                ? requiredRate
+                : Math.max(INITIAL_SPARE_RATE, backlog.spendCount * 1e3 / timing.getMinDrainMillis());
+        urgency = Math.clamp((ageMillis - timing.getUrgentMillis()) / GROWTH_MILLIS, 0, 1);
         isAcquirerCongested = isAnyGatewayCongested;
     }
 
@@ -127,11 +129,12 @@ public final class ReturnBudget {
         if (admission.canLowerAdvice()) {
             ratio += urgency * urgency * urgency * MAX_ADVISED_RATIO;
         }
-        double rate = ratio * admission.getAcceptedPerSecond();
+        double acceptedRate = admission.getAcceptedPerSecond();
+        double rate = Math.min(ratio * acceptedRate, Math.max(MIN_RESERVED_RATIO * acceptedRate, requiredRate));
         if (!isOverdue && (isAcquirerCongested || isCongested())) {
             spareRate = Math.max(MIN_SPARE_RATE, rate);
         } else {
-            spareRate = isOverdue ? Math.min(spareRate, requiredRate) : spareRate;
+            spareRate = Math.min(spareRate, maxSpareRate);
             rate = Math.max(rate, votingCount < WINDOW_SECONDS * spareRate ? spareRate : 0);
         }
         return (int) (rate * interval.toNanos() / 1e9 + environment.getRandom().nextDouble());

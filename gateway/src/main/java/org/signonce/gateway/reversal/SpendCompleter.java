@@ -180,13 +180,11 @@ final class SpendCompleter implements CompletionRound.Listener {
     }
 
     private void updateBudget() {
-        long waitMillis = deferredSpends.getWaitMillis(environment.getMonotonicMillis());
-        long ageMillis = waitMillis;
+        long ageMillis = deferredSpends.getWaitMillis(environment.getMonotonicMillis());
         double fillRatio = deferredSpends.getFillRatio();
         int listedCount = 0;
         for (VoidedSpendPoller poller : pollers) {
             VoidedSpendPage page = poller.getLastPage();
-            waitMillis = Math.max(waitMillis, page.backlogMillis());
             fillRatio = Math.max(fillRatio, (double) page.listedCount() / ReturnMethods.MAX_LISTED_SPENDS);
             if (page.hasBacklog()) {
                 ageMillis = Math.max(ageMillis, timing.getFirstLeaseMillis() + page.backlogMillis());
@@ -196,7 +194,9 @@ final class SpendCompleter implements CompletionRound.Listener {
         int groupSize = dependencies.groups().getMembership().members().size();
         budget.updateBacklog(
                 new ReturnBudget.Backlog(
-                        Math.max(deferredSpends.getSize(), listedCount / groupSize), waitMillis, ageMillis, fillRatio),
+                        Math.max(deferredSpends.getSize() + awaitedSpends.size(), listedCount / groupSize),
+                        ageMillis,
+                        fillRatio),
                 streamFreshPages().anyMatch(VoidedSpendPage::isCongested));
     }
 

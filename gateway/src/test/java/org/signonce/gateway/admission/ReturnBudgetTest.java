@@ -19,7 +19,7 @@ class ReturnBudgetTest {
     private final AdmissionControl admission = new AdmissionControl(fixture.environment, GatewayConfig.DEFAULTS);
 
     @ParameterizedTest
-    @CsvSource({"1500, 0, 31", "1500, 6000, 265", "1500, 60000, 500", "30000, 3000, 31", "30000, 8000, 265"})
+    @CsvSource({"1500, 0, 31", "1500, 7250, 265", "1500, 60000, 500", "30000, 24000, 31", "30000, 27750, 265"})
     void reservedShareGrowsWithTheElapsedPartOfTheDeadline(
             int ledgerBatchMillis, int backlogMillis, int expectedCount) {
         ReturnBudget budget = createBudget(ledgerBatchMillis);
@@ -51,7 +51,7 @@ class ReturnBudgetTest {
         }
         assertThat(admission.getAdmitPercent()).isBetween(6, 99);
 
-        budget.updateBacklog(createBacklog(10_000), /* isAnyGatewayCongested= */ true);
+        budget.updateBacklog(createBacklog(11_000), /* isAnyGatewayCongested= */ true);
 
         assertThat(budget.computeCount(SECOND)).isGreaterThan((int) (2 * admission.getAcceptedPerSecond()));
     }
@@ -88,7 +88,7 @@ class ReturnBudgetTest {
         runRounds(budget, 500);
         assertThat(budget.computeCount(SECOND)).isLessThan(40);
 
-        budget.updateBacklog(new ReturnBudget.Backlog(100_000, 20_000, 23_000, 0), /* isAnyGatewayCongested= */ true);
+        budget.updateBacklog(new ReturnBudget.Backlog(72_000, 30_000, 0), /* isAnyGatewayCongested= */ true);
         IntStream.range(0, 5).forEach(_ -> runRounds(budget, 500));
         assertThat(budget.computeCount(SECOND)).isEqualTo(2_000);
 
@@ -102,17 +102,27 @@ class ReturnBudgetTest {
     }
 
     @Test
+    void spareCapacityReturnsALargeBacklogGradually() {
+        ReturnBudget budget = createBudget(30_000);
+        budget.updateBacklog(new ReturnBudget.Backlog(30_000, 10_000, 0), /* isAnyGatewayCongested= */ false);
+
+        IntStream.range(0, 3).forEach(_ -> runRounds(budget, 50));
+
+        assertThat(budget.computeCount(SECOND)).isEqualTo(2_000);
+    }
+
+    @Test
     void fillingQueueIsUrgentBeforeItsSpendsAreOld() {
         ReturnBudget budget = createBudget(30_000);
 
-        budget.updateBacklog(new ReturnBudget.Backlog(0, 0, 0, 0.5), /* isAnyGatewayCongested= */ true);
+        budget.updateBacklog(new ReturnBudget.Backlog(0, 0, 0.55), /* isAnyGatewayCongested= */ true);
 
         assertThat(budget.isUrgent()).isTrue();
         assertThat(budget.isOverdue()).isFalse();
     }
 
-    private static ReturnBudget.Backlog createBacklog(long waitMillis) {
-        return new ReturnBudget.Backlog(10_000, waitMillis, waitMillis, 0);
+    private static ReturnBudget.Backlog createBacklog(long ageMillis) {
+        return new ReturnBudget.Backlog(100_000, ageMillis, 0);
     }
 
     private ReturnBudget createBudget(int ledgerBatchMillis) {

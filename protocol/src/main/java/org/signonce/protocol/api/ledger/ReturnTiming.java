@@ -35,12 +35,12 @@ public record ReturnTiming(long batchIntervalMillis) {
 
     /** Returns for how long a new voided spend is left to the gateway that has voided it, which has the proofs of its locks. */
     public long getFirstLeaseMillis() {
-        return interpolateMillis(1_200, 25_000);
+        return interpolateMillis(1_200, 35_000);
     }
 
     /** Returns the time within which that gateway must start its round, so that the round ends within the first lease. */
     public long getMaxDeferralMillis() {
-        return interpolateMillis(800, 23_000);
+        return interpolateMillis(800, 33_000);
     }
 
     /** Returns the duration of each further lease. It outlasts a round of votes with a silent operator. */
@@ -48,9 +48,24 @@ public record ReturnTiming(long batchIntervalMillis) {
         return interpolateMillis(3_000, 10_000);
     }
 
+    /** Returns the time in which spare capacity returns a large backlog. A faster pace could bring back the overload that caused it. */
+    public long getMinDrainMillis() {
+        return interpolateMillis(200, 15_000);
+    }
+
+    /** Returns the age of a backlog up to which returns leave nearly all capacity to payments that are short of it. */
+    public long getUrgentMillis() {
+        return interpolateMillis(3_500, 24_000);
+    }
+
     /** Returns the age of a backlog from which returns go before payments. */
     public long getOverdueMillis() {
-        return interpolateMillis(15_000, 20_000);
+        return interpolateMillis(15_000, 30_000);
+    }
+
+    /** Returns the same for a gateway that accepts hardly any payments. */
+    public long getEarlyOverdueMillis() {
+        return interpolateMillis(4_500, 30_000);
     }
 
     /** Returns the age by which a voided spend should be back. The rest of the deadline is for its reversal. */
