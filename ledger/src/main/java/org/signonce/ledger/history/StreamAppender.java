@@ -13,7 +13,11 @@ import org.signonce.runtime.storage.IoQueue;
  */
 public final class StreamAppender {
     private static final int PAGE_BYTES = 64 << 10;
-    private static final int MAX_RECENT_BYTES = 16 << 20;
+
+    /** A failed tap's return reads what its reversal wrote. In an overload the history grows by 5 MB a second. */
+    private static final long MAX_RECENT_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 64, 16L << 20, 128L << 20);
+
     private static final int MAX_RECENT_KEY_BYTES = 1 << 20;
 
     /** Regular syncs keep the writeback of the stream from delaying the fsyncs of the log. */

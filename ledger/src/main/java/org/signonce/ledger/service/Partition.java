@@ -2,6 +2,7 @@ package org.signonce.ledger.service;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -193,16 +194,18 @@ public final class Partition {
     /** Loads, as far as possible, what {@code commands} would read in the current state. */
     void prefetch(List<Command> commands, Consumer<ReadSet> callback) {
         ReadSet readSet = createReadSet();
-        List<Command> pending = new ArrayList<>(commands);
+        record PendingCommand(Command command, BitSet loadedItems) {}
+        List<PendingCommand> pending = new ArrayList<>();
+        commands.forEach(command -> pending.add(new PendingCommand(command, new BitSet())));
         prefetchLoader.compute(
                 readSet,
                 () -> {
-                    List<Command> round = List.copyOf(pending);
+                    List<PendingCommand> round = List.copyOf(pending);
                     pending.clear();
-                    // Only the commands that miss are repeated.
-                    DataNotLoaded.forEach(round, command -> {
-                        pending.add(command);
-                        state.prefetch(command);
+                    // Only the items that miss are repeated.
+                    DataNotLoaded.forEach(round, next -> {
+                        pending.add(next);
+                        state.prefetch(next.command(), next.loadedItems());
                         pending.removeLast();
                     });
                     return readSet;

@@ -33,7 +33,7 @@ final class ReceiptPublisher {
     private static final int INPUTS_PER_STEP = 2_048;
     private static final Duration STEP_INTERVAL = Duration.ofMillis(50);
 
-    /** @param inputs those whose locks are not yet spent up to their ends */
+    /** @param inputs from the first one on whose lock is not yet spent up to its end */
     private record WaitingReceipt(
             long dueMillis, int recheckCount, KeyRange keys, TreeReceipt receipt, List<Input> inputs) {}
 
@@ -95,7 +95,7 @@ final class ReceiptPublisher {
             inputCount += waiting.inputs.size();
             waitingInputCount -= waiting.inputs.size();
             List<Input> remaining = waiting.inputs.stream()
-                    .filter(input -> partition.getView().getSpentPrefixEnd(input.lockId()) < input.end())
+                    .dropWhile(input -> partition.getView().getSpentPrefixEnd(input.lockId()) >= input.end())
                     .toList();
             if (remaining.isEmpty()) {
                 publishWhenCommitted(waiting.keys, waiting.receipt);

@@ -1,6 +1,7 @@
 package org.signonce.ledger.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -193,7 +194,12 @@ public final class PartitionState {
 
     /** Makes, in few rounds, the lookups that {@code command} is likely to make now, and changes nothing. */
     public void prefetch(Command command) {
-        prefetcher.prefetch(command);
+        prefetch(command, new BitSet());
+    }
+
+    /** Like {@link #prefetch(Command)}, but skips {@code loadedItems}, and adds the items that it finds loaded. */
+    public void prefetch(Command command, BitSet loadedItems) {
+        prefetcher.prefetch(command, loadedItems);
     }
 
     /**
@@ -375,7 +381,7 @@ public final class PartitionState {
 
     private void applyCredits(Command.ApplyCredits page, long logPosition) {
         // A page is one item. Its lookups depend on its content alone.
-        prefetcher.prefetch(page);
+        prefetch(page);
         ClosedBatch batch = getClosedBatch();
         batch.recordPage(page, logPosition);
         ByteReader reader = new ByteReader(parameters.networkId(), page.entries());

@@ -2,6 +2,7 @@ package org.signonce.ledger.state;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -53,10 +54,12 @@ final class Prefetcher {
         index = data.historyIndex();
     }
 
-    void prefetch(Command command) {
+    /** @param loadedItems the certificates or operations to skip; it gains those whose lookups succeed */
+    void prefetch(Command command, BitSet loadedItems) {
         switch (command) {
-            case Command.SettleCertificates certificates -> new Bundle(certificates).prefetchCertificates();
-            case Command.RunOperations(List<SignedOperation> operations) -> prefetchOperations(operations);
+            case Command.SettleCertificates certificates ->
+                new Bundle(certificates, loadedItems).prefetchCertificates();
+            case Command.RunOperations(List<SignedOperation> operations) -> prefetchOperations(operations, loadedItems);
             case Command.ReleaseCoins release -> DataNotLoaded.forEach(release.releases(), releases::prefetchRelease);
             case Command.VoidOversizedSpend(Spend spend) -> spends.findAnnotation(spend.id());
             case Command.RunHeldRefund held -> prefetchOperation(held.refund());
@@ -67,17 +70,32 @@ final class Prefetcher {
         }
     }
 
-    private void prefetchOperations(List<SignedOperation> operations) {
+    private void prefetchOperations(List<SignedOperation> operations, BitSet loadedItems) {
         LongOpenHashSet reversedLocks = new LongOpenHashSet();
-        DataNotLoaded.forEach(operations, signed -> {
+        BitSet sharingItems = new BitSet();
+        List<Integer> pendingItems = new ArrayList<>();
+        LongArrayList pendingLocks = new LongArrayList();
+        for (int item = 0; item < operations.size(); item++) {
+            if (operations.get(item).operation() instanceof Operation.Reversal reversal) {
+                long lockWord = reversal.spend().inputs().getFirst().lockId().word0();
+                sharingItems.set(item, !reversedLocks.add(lockWord));
+                if (!loadedItems.get(item)) {
+                    pendingLocks.add(lockWord);
+                }
+            }
+            if (!loadedItems.get(item)) {
+                pendingItems.add(item);
+            }
+        }
+        data.locks().prefetchRows(pendingLocks.toLongArray());
+        DataNotLoaded.forEach(pendingItems, item -> {
+            SignedOperation signed = operations.get(item);
             if (signed.operation() instanceof Operation.Reversal reversal) {
-                Spend spend = reversal.spend();
-                prefetchDecisions(
-                        spend,
-                        !reversedLocks.add(spend.inputs().getFirst().lockId().word0()));
+                prefetchDecisions(reversal.spend(), sharingItems.get(item));
             } else {
                 prefetchOperation(signed);
             }
+            loadedItems.set(item);
         });
     }
 
@@ -167,6 +185,7 @@ final class Prefetcher {
      */
     private final class Bundle {
         private final Command.SettleCertificates command;
+        private final BitSet loadedItems;
 
         /** By the first word of the ID. */
         private final LongOpenHashSet sharedLocks = new LongOpenHashSet();
@@ -175,8 +194,9 @@ final class Prefetcher {
         private final BitSet irregularIndexes = new BitSet();
         private @Nullable List<Certificate> certificates;
 
-        Bundle(Command.SettleCertificates command) {
+        Bundle(Command.SettleCertificates command, BitSet loadedItems) {
             this.command = command;
+            this.loadedItems = loadedItems;
         }
 
         void prefetchCertificates() {
@@ -217,12 +237,16 @@ final class Prefetcher {
         }
 
         private void prefetchCertificate(Arrival arrival) {
-            Spend spend = arrival.getSpend();
             List<Hash> conflictIds = new ArrayList<>();
             boolean isFirst = sharedLocks.isEmpty() || addToSharedLocks(arrival, conflictIds);
-            if (!irregularIndexes.get(arrival.index())) {
-                return;
+            if (irregularIndexes.get(arrival.index()) && !loadedItems.get(arrival.index())) {
+                prefetchIrregular(arrival, isFirst, conflictIds);
+                loadedItems.set(arrival.index());
             }
+        }
+
+        private void prefetchIrregular(Arrival arrival, boolean isFirst, List<Hash> conflictIds) {
+            Spend spend = arrival.getSpend();
             List<LockEntry> inputLocks = new ArrayList<>(spend.inputs().size());
             if (spends.resolveInputs(spend, inputLocks) != null) {
                 return;

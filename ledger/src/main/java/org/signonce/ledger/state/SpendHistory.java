@@ -197,6 +197,11 @@ final class SpendHistory {
         }
     }
 
+    /** Returns whether {@link #add} of one range at {@code offset} reads nothing. That holds for most returns of failed taps. */
+    static boolean fitsLastLeaf(Cursor cursor, long offset) {
+        return offset >= cursor.lastLeaf().start() && cursor.lastLeaf().rangeCount() < LEAF_CAPACITY;
+    }
+
     /** Loads what {@link #add} reads for a range at {@code offset}, whichever other ranges are added first. */
     void prefetchInsertion(Cursor cursor, long offset) {
         history.lookUp(source -> {

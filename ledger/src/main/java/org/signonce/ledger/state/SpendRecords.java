@@ -242,7 +242,7 @@ final class SpendRecords {
     void prefetchConsumption(LockEntry lock, Input range, boolean isFirst) {
         if (isFirst && isRightmost(lock, range)) {
             spendHistory.prefetchAppends(lock.historyCursor(), 1);
-        } else {
+        } else if (!isFirst || !SpendHistory.fitsLastLeaf(lock.historyCursor(), range.offset())) {
             spendHistory.prefetchInsertion(lock.historyCursor(), range.offset());
         }
     }
