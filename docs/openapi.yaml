@@ -144,6 +144,168 @@ paths:
                   refunded_amount: {$ref: "#/components/schemas/RefundedAmount"}
                   owed_amount: {$ref: "#/components/schemas/OwedAmount"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/holds:
+    post:
+      operationId: submitHold
+      summary: Submit a payment as a hold
+      description: |
+        Like `POST /v1/payments`, with a `payment_id` that names a hold: the terminal's number, a hyphen, `401d401d40`, the duration in seconds
+        as 6 hexadecimal digits, and 16 random ones. `amount` is the most that can be captured. Keep the `id` of the answer. See holds.md.
+      parameters:
+        - $ref: "#/components/parameters/AdmitPercent"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Submission"}
+      responses:
+        "200":
+          description: Accepted. Nothing is charged until the capture.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hold-batches:
+    post:
+      operationId: submitHoldBatch
+      summary: Submit up to 256 independent holds
+      parameters:
+        - $ref: "#/components/parameters/AdmitPercent"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [payments]
+              additionalProperties: false
+              properties:
+                payments: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/Submission"}}
+      responses:
+        "200":
+          description: One result per hold, in the order of the request.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BatchResults"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/holds/{id}/increments:
+    post:
+      operationId: incrementHold
+      summary: Add to a hold with a second tap of the same wallet
+      description: The tap has a new `payment_id` that names a hold. List the `id` of the answer in the `increments` of the capture or cancellation.
+      parameters:
+        - $ref: "#/components/parameters/HoldId"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Submission"}
+      responses:
+        "200":
+          description: Accepted.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/holds/{id}/capture:
+    post:
+      operationId: captureHold
+      summary: Take part or all of a hold, and return the rest
+      description: |
+        Takes the key of the merchant or of any of its terminals. A hold is captured once: a request with the same `capture_id` and `amount` succeeds
+        again, and any other fails. Repeat it after a retryable error, such as `not_settled`.
+      parameters:
+        - $ref: "#/components/parameters/HoldId"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [capture_id, amount]
+              additionalProperties: false
+              properties:
+                capture_id: {$ref: "#/components/schemas/CaptureId"}
+                amount: {$ref: "#/components/schemas/CaptureAmount"}
+                increments: {$ref: "#/components/schemas/Increments"}
+      responses:
+        "200":
+          description: The ledger has closed the hold.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Capture"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/holds/{id}/cancel:
+    post:
+      operationId: cancelHold
+      summary: Return all of a hold
+      description: Takes the key of the merchant or of any of its terminals. It also succeeds for a hold that is canceled, reversed or expired.
+      parameters:
+        - $ref: "#/components/parameters/HoldId"
+      requestBody:
+        required: false
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                increments: {$ref: "#/components/schemas/Increments"}
+      responses:
+        "200":
+          description: The shopper has the whole amount back.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Capture"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/capture-batches:
+    post:
+      operationId: captureHoldBatch
+      summary: Capture or cancel up to 256 independent holds
+      description: An item fails alone, so a 200 finishes only the results with a `capture`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [captures]
+              additionalProperties: false
+              properties:
+                captures:
+                  type: array
+                  minItems: 1
+                  maxItems: 256
+                  items:
+                    type: object
+                    required: [id, capture_id, amount]
+                    additionalProperties: false
+                    properties:
+                      id: {type: string, description: The `id` with which the hold was accepted.}
+                      capture_id: {$ref: "#/components/schemas/CaptureId"}
+                      amount: {$ref: "#/components/schemas/CaptureAmount"}
+                      increments: {$ref: "#/components/schemas/Increments"}
+      responses:
+        "200":
+          description: One result per capture, in the order of the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                additionalProperties: false
+                properties:
+                  results:
+                    type: array
+                    items:
+                      oneOf:
+                        - type: object
+                          required: [capture]
+                          additionalProperties: false
+                          properties:
+                            capture: {$ref: "#/components/schemas/Capture"}
+                        - $ref: "#/components/schemas/Error"
+        default: {$ref: "#/components/responses/Error"}
   /v1/reversals:
     post:
       operationId: reversePayment
@@ -379,6 +541,7 @@ components:
     apiKey: {type: http, scheme: bearer, description: A key from `signonce merchant api-key`.}
   parameters:
     Id: {name: id, in: path, required: true, description: "The payment's `payment_id`, `spend_id` or `id`.", schema: {type: string}}
+    HoldId: {name: id, in: path, required: true, description: "The `id` with which the hold was accepted, which starts with `pay_`.", schema: {type: string}}
     AdmitPercent:
       name: Signonce-Admit-Percent
       in: header
@@ -411,6 +574,29 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
   schemas:
+    CaptureId: {type: string, pattern: "^[!-~]{1,64}$", description: "The caller's ID for this capture. It need not differ between holds."}
+    CaptureAmount: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991, description: What the merchant receives. 0 cancels the hold.}
+    Increments: {type: array, maxItems: 15, items: {type: string}, description: "The `id` of each increment. They pay in this order, after the hold."}
+    Capture:
+      type: object
+      required: [spend_id, payment_id, status, captured_amount]
+      additionalProperties: false
+      properties:
+        spend_id: {$ref: "#/components/schemas/Hex"}
+        payment_id: {$ref: "#/components/schemas/PaymentId"}
+        status: {type: string, enum: [captured, canceled, expired]}
+        captured_amount: {$ref: "#/components/schemas/CaptureAmount"}
+        capture_id: {$ref: "#/components/schemas/CaptureId"}
+    Hold:
+      type: object
+      description: Present if the payment is a hold or an increment. Its `amount` is what was held, and its `paid_amount` what was captured.
+      required: [owner, duration_seconds]
+      additionalProperties: false
+      properties:
+        owner: {$ref: "#/components/schemas/Hex", description: The key of the shopper's wallet.}
+        duration_seconds: {type: integer, minimum: 1, maximum: 16777215}
+        expiry_time: {type: string, format: date-time, description: "In a lookup: the ledger time at which an open hold expires, or an expired one did."}
+        returned_amount: {type: integer, format: int64, minimum: 0, description: "In a lookup: what the closed hold has returned, without refunds."}
     Reversal:
       type: object
       required: [payment, payment_id]
@@ -444,7 +630,7 @@ components:
       properties:
         payment_id: {$ref: "#/components/schemas/PaymentId"}
         order_reference: {$ref: "#/components/schemas/Text"}
-    EventType: {type: string, enum: [received, claimed, returned, reversed, refunded]}
+    EventType: {type: string, enum: [received, claimed, returned, reversed, refunded, held, captured, canceled, expired]}
     Event:
       type: object
       required: [event_id, type, height, ledger_time, amount, spend_id, payment_id]
@@ -454,7 +640,7 @@ components:
         type: {$ref: "#/components/schemas/EventType"}
         height: {type: integer, format: int64}
         ledger_time: {type: string, format: date-time}
-        amount: {type: integer, format: int64, description: "What a refund or reversal pays back, and otherwise the payment's amount."}
+        amount: {type: integer, format: int64, description: "What a refund or reversal pays back or a capture pays, and otherwise the payment's amount."}
         spend_id: {$ref: "#/components/schemas/Hex"}
         payment_id: {$ref: "#/components/schemas/PaymentId"}
         order_reference: {$ref: "#/components/schemas/Text"}
@@ -524,7 +710,8 @@ components:
         spend_id: {$ref: "#/components/schemas/Hex"}
         payment_id: {$ref: "#/components/schemas/PaymentId"}
         amount: {$ref: "#/components/schemas/Amount"}
-        status: {type: string, enum: [accepted, received, confirmed, claimed, voided, refund_due]}
+        status: {type: string, enum: [accepted, received, confirmed, claimed, voided, refund_due, held, captured, canceled, expired]}
+        hold: {$ref: "#/components/schemas/Hold"}
         order_reference: {$ref: "#/components/schemas/Text"}
         height: {type: integer, format: int64, description: "In a lookup or list: the batch of the certificate, or else of the reversal."}
         ledger_time: {type: string, format: date-time}
@@ -560,6 +747,7 @@ components:
                      insufficient_votes, conflict, lock_expired, unknown_lock, wrong_payee, wrong_amount,
                      wrong_payment_id, reversed, wrong_shard, proof_required, no_time_bound, quorum_unavailable,
                      overloaded, unavailable, not_settled, refund_limit_exceeded, reversal_key_unregistered,
+                     hold_captured, hold_canceled, hold_expired, not_held, capture_id_reused, capture_limit_exceeded, wrong_wallet,
                      refund_id_reused, insufficient_funds, reversal_not_final, payment_id_required,
                      method_not_allowed, payment_id_ambiguous, order_reference_exists, payout_id_reused]
             message: {type: string}

@@ -4,6 +4,7 @@ import {
   EncodingError,
   encode,
   formatHex,
+  getHoldSeconds,
   type Invoice,
   invoiceCodec,
   type Payment,
@@ -35,6 +36,7 @@ import {
 } from "./common.js";
 import { NETWORK_FAILURE_TEXT, UserError } from "./errors.js";
 import { holdRequest } from "./open-requests.js";
+import { HOLD_SECONDS, HoldList } from "./till-holds.js";
 
 const API_KEY_ITEM = "signonce/till/apiKey";
 const RECENT_TAPS_NAME = "recent-taps";
@@ -128,6 +130,7 @@ type RecentTaps = { lastRequest?: TapReference; lastSale?: TapReference };
 /** Serves one request at a time, so that the status is always about the latest one. */
 class TillPage {
   readonly #recentTaps: RecentTaps;
+  readonly #holds: HoldList;
   #invoice: Invoice | undefined;
   #releaseRequest = () => {};
   #isBusy = false;
@@ -139,11 +142,15 @@ class TillPage {
     recentTaps: RecentTaps,
   ) {
     this.#recentTaps = recentTaps;
+    this.#holds = new HoldList(terminal, database, RECENT_TAPS_NAME);
   }
 
   async start(): Promise<void> {
     await this.#showLastOutcome();
-    handleForm("#charge", (getField) => this.#requestPayment(parseAmount(getField("amount"))));
+    await this.#holds.start();
+    handleForm("#charge", (getField) =>
+      this.#requestPayment(parseAmount(getField("amount")), getField("hold") === "on"),
+    );
     handleForm("#enter-payment", (getField) => {
       // A scanner appends to what the field holds.
       getElement<HTMLFormElement>("#enter-payment").reset();
@@ -172,10 +179,10 @@ class TillPage {
     showStatus("The till is ready.", "success");
   }
 
-  async #requestPayment(amount: bigint): Promise<void> {
+  async #requestPayment(amount: bigint, isHold: boolean): Promise<void> {
     if (!(await this.terminal.requestPersistentStorage())) return this.#showSections();
     if (!this.terminal.hasCapacity()) throw new UserError("The network is busy or unreachable. Try again in a moment.");
-    const invoice = this.terminal.beginTap(amount);
+    const invoice = isHold ? this.terminal.beginHold(amount, HOLD_SECONDS) : this.terminal.beginTap(amount);
     await this.#saveRecentTaps({
       lastRequest: { nonce: invoice.paymentId.nonce, amount: String(amount), timeMillis: Date.now() },
     });
@@ -207,6 +214,7 @@ class TillPage {
       throw new UserError("That code pays another request. Let the customer scan this one.");
     this.#closeInvoice();
     await this.#runExclusively("Checking the payment…", async () => {
+      if (getHoldSeconds(invoice.paymentId) > 0) await this.#holds.addHold(invoice.paymentId.nonce, invoice.amount);
       const outcome = await this.terminal.submit(invoice, payment, { timeoutMillis: TAP_TIMEOUT_MILLIS });
       sendTapMessage({ kind: "result", code, isAccepted: outcome.kind === "accepted" });
       if (outcome.kind !== "accepted") {
@@ -265,6 +273,10 @@ class TillPage {
     if (request !== this.#recentTaps.lastRequest) return;
     const amount = formatAmount(BigInt(request.amount));
     if (tap?.state !== "accepted") return showStatus(`Not paid. Request the ${amount} again.`, "failure");
+    if (getHoldSeconds(request) > 0) {
+      await this.#holds.render();
+      return showStatus(`Accepted a hold of ${amount}`, "success");
+    }
     // This follows from the last request, so it needs no write that could fail.
     if (this.#recentTaps.lastSale?.nonce !== request.nonce) this.#recentTaps.lastSale = request;
     showStatus(`${this.#recentTaps.lastSale?.refund === "confirmed" ? "Refunded" : "Paid"} ${amount}`, "success");
@@ -312,7 +324,12 @@ async function restoreLastSale(terminal: Terminal, database: IDBPDatabase): Prom
   const tap = await terminal
     .getTap({ terminalId: terminal.terminalId, nonce: lastRequest.nonce })
     .catch(() => undefined);
-  return { lastSale: tap?.state === "accepted" && lastRequest.nonce !== lastSale?.nonce ? lastRequest : lastSale };
+  return {
+    lastSale:
+      tap?.state === "accepted" && lastRequest.nonce !== lastSale?.nonce && getHoldSeconds(lastRequest) === 0
+        ? lastRequest
+        : lastSale,
+  };
 }
 
 /** The reversals of the closed terminal resume with the next key of the same merchant and terminal. */

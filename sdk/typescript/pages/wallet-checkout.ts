@@ -2,6 +2,7 @@ import {
   computeSpendId,
   encode,
   formatHex,
+  getHoldSeconds,
   type Hex,
   type HistoryEntry,
   type Invoice,
@@ -28,7 +29,7 @@ import {
 } from "./common.js";
 import { UserError } from "./errors.js";
 import { awaitDrop } from "./open-requests.js";
-import { abbreviateKey } from "./wallet-view.js";
+import { abbreviateKey, formatDuration } from "./wallet-view.js";
 
 const REQUEST_ITEM = "signonce-page/request";
 /** A till on another device cannot tell the wallet that it has dropped a request. */
@@ -66,7 +67,7 @@ export function requireFunds(wallet: Wallet, amount: bigint): void {
 export class Checkout {
   #request: ScannedRequest | undefined;
   /** The last payment whose outcome the page has not shown. */
-  #payment: { spendId: Hex; code: string } | undefined;
+  #payment: { spendId: Hex; code: string; isHold: boolean } | undefined;
 
   constructor(
     private readonly wallet: Wallet,
@@ -120,7 +121,7 @@ export class Checkout {
   #handleTapMessage(message: TapMessage): void {
     if (message.kind === "invoice") this.#showRequest(createRequest(message.code));
     if (message.kind !== "result" || message.code !== this.#payment?.code) return;
-    if (message.isAccepted) this.#finishPayment("Paid", "success");
+    if (message.isAccepted) this.#finishPayment(this.#payment.isHold ? "The amount is on hold" : "Paid", "success");
     else this.#finishPayment("The payment has failed. Its money returns to this wallet by itself.", "failure");
   }
 
@@ -131,7 +132,9 @@ export class Checkout {
     this.#payment = undefined;
     showStatus("");
     setText("#invoice-amount", formatAmount(invoice.amount));
-    setText("#invoice-payee", `To merchant ${abbreviateKey(invoice.payee)}`);
+    const holdSeconds = getHoldSeconds(invoice.paymentId);
+    const holdText = `. This is a hold: the merchant charges at most this amount within ${formatDuration(holdSeconds)}, and the rest returns.`;
+    setText("#invoice-payee", `To merchant ${abbreviateKey(invoice.payee)}${holdSeconds > 0 ? holdText : ""}`);
     setVisible("#payment", false);
     setVisible("#invoice", true);
     scrollTo(0, 0);
@@ -174,7 +177,7 @@ export class Checkout {
     const code = formatHex(encode(paymentCodec, payment));
     const signed = { spendId: computeSpendId(this.wallet.network.networkId, payment.signedSpend.spend), code };
     if (this.#request !== request) return signed;
-    this.#payment = signed;
+    this.#payment = { ...signed, isHold: getHoldSeconds(invoice.paymentId) > 0 };
     saveRequest(Object.assign(request, { isSigned: true }));
     getElement<HTMLInputElement>("#payment-code").value = code;
     setText("#payment-id", `Payment ID\n${formatPaymentId(invoice.paymentId)}`);

@@ -21,11 +21,42 @@ export function sumAmounts(entries: readonly HistoryEntry[], getAmount = ({ amou
   return entries.reduce((sum, entry) => sum + getAmount(entry), 0n);
 }
 
-function getSignedAmount({ kind, amount }: HistoryEntry): bigint {
-  return kind === "payment" || kind === "sent" ? -amount : amount;
+function getSignedAmount({ kind, amount, hold, status }: HistoryEntry): bigint {
+  const returnedAmount = status === "failed" ? 0n : (hold?.returnedAmount ?? 0n);
+  return kind === "payment" || kind === "sent" ? returnedAmount - amount : amount;
+}
+
+export function formatDuration(seconds: number): string {
+  const units = [
+    [86_400, "day"],
+    [3_600, "hour"],
+    [60, "minute"],
+  ] as const;
+  const [unitSeconds, unit] = units.find(([length]) => seconds >= length) ?? [1, "second"];
+  return new Intl.NumberFormat("en", { style: "unit", unit, unitDisplay: "long" }).format(
+    Math.ceil(seconds / unitSeconds),
+  );
+}
+
+/** Returns the label of a hold's row, and what has become of the amount. */
+function describeHold({ amount, hold, status }: HistoryEntry): [label: string, details: string] | undefined {
+  if (hold === undefined) return undefined;
+  const heldText = formatAmount(amount);
+  if (status !== "completed") return ["Hold by", `Up to ${heldText}`];
+  switch (hold.state) {
+    case "open":
+      return ["On hold by", `What is not charged returns within ${formatDuration(hold.durationSeconds)}`];
+    case "captured":
+      return ["Paid", `${heldText} was on hold, and ${formatAmount(hold.returnedAmount)} has returned`];
+    case "canceled":
+      return ["Canceled hold by", `All ${heldText} has returned`];
+    case "expired":
+      return ["Expired hold by", `All ${heldText} has returned`];
+  }
 }
 
 function formatSignedAmount(amount: bigint): string {
+  if (amount === 0n) return formatAmount(0n);
   return amount < 0n ? `−${formatAmount(-amount)}` : `+${formatAmount(amount)}`;
 }
 
@@ -44,7 +75,9 @@ export function renderBalance(balance: Balance, entries: readonly HistoryEntry[]
   let returningAmount = sumAmounts(entries.filter(({ isReturning }) => isReturning));
   // A part of a failed payment can return before the rest.
   if (returningAmount > unsettled) returningAmount = unsettled;
+  const openHolds = entries.filter(({ hold, status }) => hold?.state === "open" && status === "completed");
   const details: [bigint, string][] = [
+    [sumAmounts(openHolds), "is on hold."],
     [pending + account, "is on its way to this wallet."],
     [unsettled - returningAmount, "is being paid, and returns if the payment fails."],
     [returningAmount, "is returning from a failed payment."],
@@ -64,13 +97,14 @@ function describeState({ status, isReturning, isFromOtherDevice, timeMillis }: H
 
 function createEntryRow(entry: HistoryEntry): HTMLElement {
   const { id, kind, status, counterparty, paymentId } = entry;
-  const label = ENTRY_LABELS[kind][status === "completed" ? 0 : 1];
+  const [label, holdDetails] = describeHold(entry) ?? [ENTRY_LABELS[kind][status === "completed" ? 0 : 1]];
   const row = document.createElement("li");
   row.append(
     createTextElement("span", counterparty === undefined ? label : `${label} ${abbreviateKey(counterparty)}`),
     createTextElement(status === "failed" ? "s" : "strong", formatSignedAmount(getSignedAmount(entry))),
     createTextElement("small", describeState(entry)),
   );
+  if (holdDetails !== undefined) row.append(createTextElement("small", holdDetails));
   if (paymentId !== undefined) row.append(createTextElement("small", formatPaymentId(paymentId), "code"));
   else if (kind === "sent" || kind === "received") row.append(createTextElement("small", id, "code"));
   return row;

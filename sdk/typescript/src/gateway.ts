@@ -16,6 +16,8 @@ import {
 import { hashCodec, keyCodec, signatureCodec } from "./crypto.js";
 import { GatewayRouter, KEPT_GATEWAYS } from "./gateway-router.js";
 import { HedgePolicy } from "./hedge-policy.js";
+import { type Capture, captureCodec, isHold } from "./holds.js";
+import { splitIntoChunks } from "./ledger.js";
 import type { Network } from "./network.js";
 import {
   amountCodec,
@@ -52,6 +54,10 @@ const SETTLEMENT_STATES = [
   "refund_due",
   "refunded",
   "refund_owed",
+  "held",
+  "captured",
+  "canceled",
+  "expired",
 ] as const;
 
 export type Credential = { merchant: Hex; terminalId: bigint | undefined; token: Hex };
@@ -118,11 +124,16 @@ const paymentRequestsCodec = list(
     expectedAmount: varint,
     timeoutMillis: count,
     extraVotes: count,
-    includeCertificate: bool,
+    flags: count,
   }),
 );
+/** The second bit shows that the terminal means a hold, and has not drawn the ID of one by chance. */
+function encodeFlags({ payment, includeCertificate }: PaymentRequest): number {
+  return Number(includeCertificate) + (isHold(payment.signedSpend.spend) ? 2 : 0);
+}
+
 /** A terminal reverses a refused tap, whereas a wallet relies on the refusal of its only attempt. */
-function areAllTaps(requests: readonly PaymentRequest[]): boolean {
+function areAllTaps(requests: readonly Pick<PaymentRequest, "credential">[]): boolean {
   return requests.every(({ credential }) => credential !== undefined);
 }
 
@@ -134,7 +145,7 @@ const SUBMIT_PAYMENTS = {
 };
 const SUBMIT_PAYMENTS_WITH_ADVICE = {
   id: 430,
-  isRepeatable: ({ requests }: { requests: readonly PaymentRequest[] }) => areAllTaps(requests),
+  isRepeatable: ({ requests }: { requests: readonly Pick<PaymentRequest, "credential">[] }) => areAllTaps(requests),
   request: struct({ requests: paymentRequestsCodec, followedPercent: count }),
   response: struct({ outcomes: list(paymentOutcomeCodec), admitPercent: count }),
 };
@@ -148,6 +159,8 @@ const REFUND_PAYMENTS = defineSettlementMethod(
   406,
   struct({ credential: credentialCodec, spend: spendCodec, refundId: u64, amount: amountCodec }),
 );
+const MAX_CAPTURES = 1024;
+const CAPTURE_HOLDS = defineSettlementMethod(428, struct({ credential: credentialCodec, capture: captureCodec }));
 const GET_PAYMENT_STATUS = defineSettlementMethod(407, struct({ credential: credentialCodec, spend: spendCodec }));
 const RELEASE_COINS = {
   id: 409,
@@ -362,6 +375,32 @@ export class GatewayClient {
     return this.#callUntilFinal(REFUND_PAYMENTS, { credential, ...refund }, deadline);
   }
 
+  /** Repeats the captures whose outcome is retryable. At `deadline` those keep that outcome, and may or may not have run. */
+  async captureHolds(
+    credential: Credential,
+    captures: readonly Capture[],
+    deadline: Deadline,
+  ): Promise<SettlementOutcome[]> {
+    const items = captures.map(({ hold, increments = [], captureId, amount }) => {
+      const capture = { taps: [hold, ...increments], captureId, amount };
+      encode(captureCodec, capture);
+      return { credential, capture, hold, outcome: { kind: "refused", code: "unavailable" } as SettlementOutcome };
+    });
+    const listOpenItems = () => items.filter(({ outcome }) => outcome.kind === "refused" && isRetryable(outcome.code));
+    const askedGateways: Endpoint[] = [];
+    await retryUntil("the captures", deadline, async () => {
+      for (const chunk of splitIntoChunks(listOpenItems(), MAX_CAPTURES)) {
+        const gateway = this.router.selectNextGateway(chunk[0]?.hold as Spend, askedGateways);
+        askedGateways.push(gateway);
+        const timeoutMillis = Math.max(1, Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS));
+        const outcomes = await this.transport.call(gateway, CAPTURE_HOLDS, chunk, timeoutMillis);
+        for (const [index, item] of chunk.entries()) item.outcome = outcomes[index] ?? item.outcome;
+      }
+      return listOpenItems().length === 0 ? true : undefined;
+    }).catch((error) => (error instanceof CallError ? undefined : Promise.reject(error)));
+    return items.map(({ outcome }) => outcome);
+  }
+
   getPaymentStatus(credential: Credential, spend: Spend, deadline: Deadline): Promise<SettlementOutcome> {
     return this.#callUntilFinal(GET_PAYMENT_STATUS, { credential, spend }, deadline);
   }
@@ -427,6 +466,7 @@ export class GatewayClient {
   async #sendPayments(gateway: Endpoint, payments: PaymentRequest[], timeoutMillis: number) {
     const requests = payments.map((payment) => ({
       ...payment,
+      flags: encodeFlags(payment),
       timeoutMillis: Math.max(1, timeoutMillis - REPLY_MARGIN_MILLIS),
     }));
     if (!this.#throttle.needsAdvice) return this.transport.call(gateway, SUBMIT_PAYMENTS, requests, timeoutMillis);

@@ -1,6 +1,8 @@
+export { type Challenge, type ChallengeResponse, challengeCodec, challengeResponseCodec } from "./challenge.js";
 export { type Codec, decode, EncodingError, encode, formatHex, type Hex, parseHex } from "./codec.js";
 export { verifySignature } from "./crypto.js";
 export type { CoinUse, Refund, SettlementOutcome } from "./gateway.js";
+export { type Capture, getHoldSeconds, type HoldState } from "./holds.js";
 export { HttpsTransport, type TransportOptions } from "./https-transport.js";
 export {
   type Decision,

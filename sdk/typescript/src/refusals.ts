@@ -27,6 +27,14 @@ const REFUSAL_CODES = [
   "refund_id_reused",
   "insufficient_funds",
   "reversal_not_final",
+  "amount_limit_exceeded",
+  "hold_captured",
+  "hold_canceled",
+  "hold_expired",
+  "not_held",
+  "capture_id_reused",
+  "capture_limit_exceeded",
+  "wrong_wallet",
 ] as const;
 
 export type RefusalCode = (typeof REFUSAL_CODES)[number];

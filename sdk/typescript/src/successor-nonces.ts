@@ -1,5 +1,6 @@
 import { count, encode, type Hex } from "./codec.js";
 import { computeHash, generateHex } from "./crypto.js";
+import { getHoldSeconds, toHoldNonce } from "./holds.js";
 import type { UptimeClock } from "./terminal-clock.js";
 
 const TIME_DIGITS = 12;
@@ -14,15 +15,20 @@ export type Seeds = { groupSeed: Hex; tapSeed: Hex };
 /** Must accept the nonces of at least one gateway group. */
 export type NonceFilter = (nonce: Hex) => boolean;
 /** A seed whose taps are all accepted, and of which no successor has been accepted yet. */
-type Proof = { seed: Hex; groupSeed: Hex; issuedNonces: Hex[]; acceptedNonces: Hex[] };
+type Proof = { holdSeconds: number; seed: Hex; groupSeed: Hex; issuedNonces: Hex[]; acceptedNonces: Hex[] };
 
 /** A nonce starts with the uptime, so that old outcomes form one key range. Its other 80 bits are unpredictable. */
 export function formatNoncePrefix(timeMillis: number): Hex {
   return Math.max(0, timeMillis).toString(16).padStart(TIME_DIGITS, "0");
 }
 
+/** The nonce of a hold has no time. */
 export function parseNonceTime(nonce: Hex): number {
-  return Number.parseInt(nonce.slice(0, TIME_DIGITS), 16);
+  return getHoldSeconds({ nonce }) > 0 ? 0 : Number.parseInt(nonce.slice(0, TIME_DIGITS), 16);
+}
+
+function applyDuration(nonce: Hex, holdSeconds: number): Hex {
+  return holdSeconds === 0 ? nonce : toHoldNonce(nonce, holdSeconds);
 }
 
 /**
@@ -32,11 +38,12 @@ export function parseNonceTime(nonce: Hex): number {
  * so no copy or restart can issue a nonce twice.
  *
  * Overlapping taps share a group seed, so that one later tap proves them all. A tap's own seed is used while another of
- * its group is undecided, or if one has failed.
+ * its group is undecided, or if one has failed. The nonce of a hold states its duration, so a successor has the duration
+ * of the taps that it proves.
  */
 export class SuccessorNonces {
   #proofs: Proof[] = [];
-  #group: { seed: Hex; undecidedCount: number } | undefined;
+  #group: { seed: Hex; holdSeconds: number; undecidedCount: number } | undefined;
 
   constructor(
     readonly networkId: Hex,
@@ -44,25 +51,30 @@ export class SuccessorNonces {
   ) {}
 
   /** Skips the successors that fail `homeFilter`. If none passes, the `AcceptanceRecorder` notes the taps of the seed. */
-  createNonce(homeFilter: NonceFilter): Hex {
+  createNonce(homeFilter: NonceFilter, holdSeconds = 0): Hex {
     this.#proofs = this.#proofs.filter(
       ({ seed }) => this.clock.timeMillis - parseNonceTime(seed) < MAX_SEED_AGE_MILLIS,
     );
-    const proof = this.#proofs.shift();
+    const proof = this.#proofs.find((candidate) => candidate.holdSeconds === holdSeconds);
+    this.#proofs = this.#proofs.filter((other) => other !== proof);
     while (proof !== undefined && proof.issuedNonces.length < SUCCESSOR_COUNT) {
-      const nonce = this.#deriveSuccessor(proof.seed, proof.issuedNonces.length);
+      const nonce = this.#deriveSuccessor(proof.seed, proof.issuedNonces.length, holdSeconds);
       proof.issuedNonces.push(nonce);
       if (!homeFilter(nonce)) continue;
       if (proof.issuedNonces.length < SUCCESSOR_COUNT) this.#proofs.push(proof);
       return nonce;
     }
-    return this.#generateNonce(homeFilter);
+    return applyDuration(
+      this.#generateNonce((nonce) => homeFilter(applyDuration(nonce, holdSeconds))),
+      holdSeconds,
+    );
   }
 
   /** Returns the seeds to store with the tap's intent. The first successor of a new seed passes `homeFilter`. */
-  recordSubmission(homeFilter: NonceFilter): Seeds {
-    const generateSeed = () => this.#generateNonce((seed) => homeFilter(this.#deriveSuccessor(seed, 0)));
-    this.#group ??= { seed: generateSeed(), undecidedCount: 0 };
+  recordSubmission(homeFilter: NonceFilter, holdSeconds = 0): Seeds {
+    const generateSeed = () => this.#generateNonce((seed) => homeFilter(this.#deriveSuccessor(seed, 0, holdSeconds)));
+    if (this.#group?.holdSeconds !== holdSeconds)
+      this.#group = { seed: generateSeed(), holdSeconds, undecidedCount: 0 };
     this.#group.undecidedCount++;
     return { groupSeed: this.#group.seed, tapSeed: generateSeed() };
   }
@@ -81,7 +93,13 @@ export class SuccessorNonces {
     this.#proofs = this.#proofs
       .filter((proof) => !proof.issuedNonces.includes(nonce) && !isMerged(proof))
       .slice(1 - MAX_PROOF_COUNT);
-    this.#proofs.push({ seed: isGroupAccepted ? groupSeed : tapSeed, groupSeed, issuedNonces: [], acceptedNonces });
+    this.#proofs.push({
+      holdSeconds: getHoldSeconds({ nonce }),
+      seed: isGroupAccepted ? groupSeed : tapSeed,
+      groupSeed,
+      issuedNonces: [],
+      acceptedNonces,
+    });
   }
 
   recordFailure({ groupSeed }: Seeds): void {
@@ -89,9 +107,9 @@ export class SuccessorNonces {
   }
 
   /** Returns the nonces of which each would prove the acceptance, the likeliest first. */
-  listSuccessors({ groupSeed, tapSeed }: Seeds): Hex[] {
+  listSuccessors({ groupSeed, tapSeed }: Seeds, holdSeconds = 0): Hex[] {
     return Array.from({ length: SUCCESSOR_COUNT }, (_, index) =>
-      [groupSeed, tapSeed].map((seed) => this.#deriveSuccessor(seed, index)),
+      [groupSeed, tapSeed].map((seed) => this.#deriveSuccessor(seed, index, holdSeconds)),
     ).flat();
   }
 
@@ -102,8 +120,8 @@ export class SuccessorNonces {
     }
   }
 
-  #deriveSuccessor(seed: Hex, index: number): Hex {
+  #deriveSuccessor(seed: Hex, index: number, holdSeconds: number): Hex {
     const hash = computeHash(this.networkId, "terminal/successor", seed, encode(count, index));
-    return seed.slice(0, TIME_DIGITS) + hash.slice(0, 2 * RANDOM_BYTES);
+    return applyDuration(seed.slice(0, TIME_DIGITS) + hash.slice(0, 2 * RANDOM_BYTES), holdSeconds);
   }
 }

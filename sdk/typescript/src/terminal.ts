@@ -1,6 +1,8 @@
 import { platform } from "#platform";
 import { AcceptanceRecorder } from "./acceptance-recorder.js";
+import { type Challenge, type ChallengeResponse, verifyChallenge } from "./challenge.js";
 import { bool, decode, encode, enumeration, fixedHex, type Hex, prefixed, string, struct } from "./codec.js";
+import { generateHex } from "./crypto.js";
 import {
   type CoinUse,
   type Credential,
@@ -11,6 +13,8 @@ import {
   type Refund,
   type SettlementOutcome,
 } from "./gateway.js";
+import { indexHoldOutcome, pruneHoldOutcomes } from "./hold-outcomes.js";
+import { type Capture, getHoldSeconds, isHold, isIncrement, requireHoldSeconds } from "./holds.js";
 import { createTransport, type TransportOptions } from "./https-transport.js";
 import type { Network } from "./network.js";
 import {
@@ -132,6 +136,7 @@ export class Terminal {
   /** The intents that an earlier process left undecided, until the ledger has been searched for their successors. */
   readonly #undecidedIntents = new Map<Payment, Seeds>();
   readonly #openInvoices = new WeakSet<Invoice>();
+  readonly #incrementedHolds = new WeakMap<Invoice, Spend>();
   readonly #activeTaps = new Set<Promise<TapOutcome>>();
   #lastPruneMillis = Number.NEGATIVE_INFINITY;
   #isClosed = false;
@@ -242,10 +247,53 @@ export class Terminal {
 
   /** Returns an invoice that `submit` takes once, and only from this `Terminal` object. Requires `isStoragePersistent`. */
   beginTap(amount: bigint): Invoice {
+    return this.#issueInvoice(amount, 0);
+  }
+
+  /** Like `beginTap`, for a hold. Keep the accepted payment's spend for `capture`. What is not captured in time returns. */
+  beginHold(amount: bigint, durationSeconds: number): Invoice {
+    requireHoldSeconds(durationSeconds);
+    return this.#issueInvoice(amount, durationSeconds);
+  }
+
+  /** Like `beginHold`, for a tap that only the wallet of `hold` can pay. List the accepted spend in the capture's `increments`. */
+  beginIncrement(hold: Spend, amount: bigint): Invoice {
+    if (!isHold(hold)) throw new RangeError(`nonce=${hold.paymentId.nonce} names a purchase, not a hold`);
+    const invoice = this.#issueInvoice(amount, getHoldSeconds(hold.paymentId));
+    this.#incrementedHolds.set(invoice, hold);
+    return invoice;
+  }
+
+  /** Captures a hold of any of the merchant's terminals. Keep and repeat `capture` while the refusal `isRetryable`. */
+  async capture(capture: Capture, timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<SettlementOutcome> {
+    return (await this.captureAll([capture], timeoutMillis))[0] as SettlementOutcome;
+  }
+
+  /** Like `capture`, with one outcome for each of `captures`. */
+  captureAll(captures: readonly Capture[], timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<SettlementOutcome[]> {
+    return this.#gateways.captureHolds(this.#credential, captures, new Deadline(timeoutMillis));
+  }
+
+  /** Returns all of a hold and its increments to the shopper. */
+  cancelHold(hold: Spend, increments: readonly Spend[] = [], timeoutMillis?: number): Promise<SettlementOutcome> {
+    return this.capture({ hold, increments, captureId: "", amount: 0n }, timeoutMillis);
+  }
+
+  /** Returns a new challenge, with which a wallet proves its key and pays nothing. It needs no network. */
+  createChallenge(): Challenge {
+    return { merchant: this.#credential.merchant, nonce: generateHex(32) };
+  }
+
+  /** Returns whether the holder of `response.owner` has signed `challenge`. It needs no network. */
+  verifyChallenge(challenge: Challenge, response: ChallengeResponse): boolean {
+    return verifyChallenge(this.#gateways.network.networkId, challenge, response);
+  }
+
+  #issueInvoice(amount: bigint, holdSeconds: number): Invoice {
     if (!this.#isStoragePersistent) throw createPersistenceError("this terminal takes no taps");
     const paymentId = Object.freeze({
       terminalId: this.terminalId,
-      nonce: this.#successors.createNonce(this.#createHomeFilter()),
+      nonce: this.#successors.createNonce(this.#createHomeFilter(), holdSeconds),
     });
     const invoice = Object.freeze({ payee: this.#credential.merchant, amount, paymentId });
     encode(invoiceCodec, invoice);
@@ -263,6 +311,9 @@ export class Terminal {
       ? findMismatch(invoice, intent.signedSpend.spend)
       : "wrong_payment_id";
     if (code !== undefined) return { kind: "refused", code };
+    const hold = this.#incrementedHolds.get(invoice);
+    if (hold !== undefined && !isIncrement(hold, intent.signedSpend.spend))
+      return { kind: "refused", code: "wrong_wallet" };
     if (!this.#hasMemory()) return { kind: "refused", code: "overloaded" };
     const tap = this.#decideTap(invoice, intent, deadline, options);
     this.#activeTaps.add(tap);
@@ -275,7 +326,8 @@ export class Terminal {
     const intent = await this.#store.read(INTENT_PREFIX + nonce, paymentCodec);
     if (intent !== undefined) return { state: "pending", spend: intent.signedSpend.spend };
     const record = await this.#store.read(OUTCOME_PREFIX + nonce, tapRecordCodec);
-    if (record === undefined && nonce < ((await this.#store.read(EVICTION_KEY, evictionCodec)) ?? "")) {
+    const timePrefix = formatNoncePrefix(parseNonceTime(nonce));
+    if (record === undefined && timePrefix < ((await this.#store.read(EVICTION_KEY, evictionCodec)) ?? "")) {
       throw new CorruptStoreError(
         `the browser has evicted any outcome of nonce=${nonce}; ask the ledger with findPayment`,
       );
@@ -346,11 +398,12 @@ export class Terminal {
     if (!this.#isStoragePersistent) return { kind: "refused", code: "unavailable" };
     const { extraVotes = 0, includeCertificate = false } = options;
     const { nonce } = invoice.paymentId;
-    const seeds = this.#successors.recordSubmission(this.#createHomeFilter());
+    const seeds = this.#successors.recordSubmission(this.#createHomeFilter(), getHoldSeconds({ nonce }));
     const changes = [
       { key: INTENT_PREFIX + nonce, value: encode(paymentCodec, payment) },
       { key: SEEDS_PREFIX + nonce, value: encode(seedsCodec, seeds) },
       this.#clock.createChange(),
+      ...indexHoldOutcome(nonce, this.#clock.timeMillis),
     ];
     await Promise.all([this.#store.write(...changes), this.#pruneOutcomes()]);
     const request = {
@@ -391,7 +444,10 @@ export class Terminal {
   }
 
   #backUpOutcome(record: TapRecord): void {
-    this.#outcomeBackup?.set(record.spend.paymentId.nonce, encode(tapRecordCodec, record));
+    // A full backup drops its lowest keys, and the nonce of a hold has no time.
+    const { nonce } = record.spend.paymentId;
+    const key = isHold(record.spend) ? formatNoncePrefix(this.#clock.timeMillis) + nonce : nonce;
+    this.#outcomeBackup?.set(key, encode(tapRecordCodec, record));
   }
 
   async #resolveUndecidedIntents(): Promise<void> {
@@ -399,7 +455,7 @@ export class Terminal {
       [...this.#undecidedIntents].map(async ([payment, seeds]) => {
         let wasAccepted = false;
         const askedGateways: Endpoint[] = [];
-        for (const nonce of this.#successors.listSuccessors(seeds))
+        for (const nonce of this.#successors.listSuccessors(seeds, getHoldSeconds(payment.signedSpend.spend.paymentId)))
           wasAccepted ||= await this.#isOnLedger(nonce, askedGateways);
         wasAccepted ||= await this.#acceptances.findAcceptance(payment.signedSpend.spend.paymentId.nonce);
         if (wasAccepted) await this.#store.write(...replaceIntent(payment, "accepted"));
@@ -438,6 +494,8 @@ export class Terminal {
       OUTCOME_PREFIX + formatNoncePrefix(this.#clock.timeMillis - OUTCOME_RETENTION_MILLIS),
       MAX_PRUNED_PER_TAP,
     );
-    if (deletedCount === MAX_PRUNED_PER_TAP) this.#lastPruneMillis = Number.NEGATIVE_INFINITY;
+    const endMillis = this.#clock.timeMillis - OUTCOME_RETENTION_MILLIS;
+    const holdCount = await pruneHoldOutcomes(this.#store, OUTCOME_PREFIX, endMillis, MAX_PRUNED_PER_TAP);
+    if (Math.max(deletedCount, holdCount) === MAX_PRUNED_PER_TAP) this.#lastPruneMillis = Number.NEGATIVE_INFINITY;
   }
 }

@@ -1,5 +1,6 @@
 import { bool, count, enumeration, type Hex, optional, prefixed, struct, varint } from "./codec.js";
 import { hashCodec } from "./crypto.js";
+import { getHoldSeconds, type HoldState, isHold } from "./holds.js";
 import { type PaymentId, type Spend, spendCodec, sumAmounts } from "./objects.js";
 import type { Change, Store } from "./store.js";
 import { Table } from "./table.js";
@@ -22,7 +23,11 @@ export type StoredEntry = {
   /** The device's wall clock when it made the entry. */
   timeMillis: number;
 };
+/** `returnedAmount` is the part that the merchant has not captured. */
+type HoldRecord = { state: HoldState; returnedAmount: bigint };
 export type HistoryEntry = StoredEntry & {
+  /** For a `payment` that is a hold. Its `amount` is what was held. */
+  hold: (HoldRecord & { durationSeconds: number }) | undefined;
   /** For a `payment`, the ID that its terminal has issued. */
   paymentId: PaymentId | undefined;
   /** Whether another store of the key has signed it, such as one that was restored from the recovery code. */
@@ -50,6 +55,11 @@ const entryCodec = prefixed(
   }),
 );
 
+const holdCodec = prefixed(
+  1,
+  struct<HoldRecord>({ state: enumeration(0, ["open", "captured", "canceled", "expired"]), returnedAmount: varint }),
+);
+
 /** The newest movements of money into and out of a wallet. No decision about coins depends on it. */
 export class History {
   /** Oldest first. */
@@ -61,6 +71,8 @@ export class History {
     readonly spends: Table<Spend>,
     /** Has the ID of each entry that another store of the key has signed. */
     private readonly foreignIds: Table<boolean>,
+    /** By ID, each hold that the ledger has reported. */
+    readonly holds: Table<HoldRecord>,
   ) {
     this.#ids = [...table.entries.values()].sort((a, b) => a.index - b.index).map(({ id }) => id);
   }
@@ -70,6 +82,7 @@ export class History {
       await Table.load(store, "history/", entryCodec),
       await Table.load(store, "history-spend/", prefixed(1, spendCodec)),
       await Table.load(store, "history-foreign/", prefixed(1, bool)),
+      await Table.load(store, "history-hold/", holdCodec),
     );
   }
 
@@ -86,8 +99,23 @@ export class History {
         ...entry,
         paymentId: this.spends.entries.get(entry.id)?.paymentId,
         isFromOtherDevice: this.foreignIds.entries.has(entry.id),
+        hold: this.#describeHold(entry.id),
       })),
     ).reverse();
+  }
+
+  /** Returns the ID and the spend of each hold that may still close. */
+  listOpenHolds(): [Hex, Spend][] {
+    return [...this.spends.entries].filter(
+      ([id]) => this.#describeHold(id)?.state === "open" && this.findEntry(id)?.status !== "failed",
+    );
+  }
+
+  #describeHold(id: Hex): HistoryEntry["hold"] {
+    const spend = this.spends.entries.get(id);
+    if (spend === undefined || !isHold(spend)) return undefined;
+    const record = this.holds.entries.get(id) ?? { state: "open", returnedAmount: 0n };
+    return { ...record, durationSeconds: getHoldSeconds(spend.paymentId) };
   }
 
   findEntry(id: Hex): StoredEntry | undefined {
@@ -109,7 +137,12 @@ export class History {
     const oldIds = this.#ids.splice(0, this.#ids.length - MAX_HISTORY_LENGTH);
     return [
       this.table.set(entry.id, { ...defaults, ...entry }),
-      ...oldIds.flatMap((id) => [this.table.delete(id), this.spends.delete(id), this.foreignIds.delete(id)]),
+      ...oldIds.flatMap((id) => [
+        this.table.delete(id),
+        this.spends.delete(id),
+        this.foreignIds.delete(id),
+        this.holds.delete(id),
+      ]),
     ];
   }
 

@@ -1,4 +1,5 @@
 import type { Hex } from "./codec.js";
+import { isHold } from "./holds.js";
 import {
   type Funds,
   type Ledger,
@@ -380,6 +381,6 @@ function computeIncomingAmount(
   const { certificate, refundInTransit, returnedAmount, lockPaidAmount } = details;
   if (certificate === undefined || certificate.height <= creditedHeight) return refundInTransit;
   const paysAccount = paysOwner(spend) && (spend.payee.kind === "account" || certificate.outcome !== "settled");
-  const isInReturnBalance = isCollecting && certificate.outcome === "returned";
+  const isInReturnBalance = isCollecting && (certificate.outcome === "returned" || isHold(spend));
   return refundInTransit + (isInReturnBalance ? 0n : returnedAmount) + (paysAccount ? lockPaidAmount : 0n);
 }

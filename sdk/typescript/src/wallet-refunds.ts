@@ -37,7 +37,9 @@ export async function recordRefunds(context: WalletContext): Promise<void> {
       .getSpendDetails(spends, LOOKUP_TIMEOUT_MILLIS)
       .catch((error) => (error instanceof CallError ? undefined : Promise.reject(error)));
     if (details === undefined) return;
-    const changes = details.flatMap(({ reversal, refundedAmount: amount }, index) => {
+    const changes = details.flatMap(({ reversal, refundReceived, refundInTransit }, index) => {
+      // `refundedAmount` also has what a hold has returned, which the entry of the hold shows.
+      const amount = refundReceived + refundInTransit;
       const { id: spendId, counterparty } = chunk[index] as StoredEntry;
       if (reversal !== undefined) return recordFailure(context, spendId);
       const id = computeRefundId(context, spendId);

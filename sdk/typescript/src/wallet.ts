@@ -1,3 +1,4 @@
+import { type Challenge, type ChallengeResponse, signChallenge } from "./challenge.js";
 import type { Hex } from "./codec.js";
 import type { Ledger } from "./ledger.js";
 import type { Network } from "./network.js";
@@ -8,6 +9,7 @@ import { WalletContext, type WalletOptions } from "./wallet-context.js";
 import { EarlierTransfers } from "./wallet-earlier-transfers.js";
 import { LockFunder } from "./wallet-funding.js";
 import type { HistoryEntry, HistoryQuery } from "./wallet-history.js";
+import { recordHolds } from "./wallet-holds.js";
 import { PaidInvoices } from "./wallet-invoices.js";
 import {
   createStorage,
@@ -139,6 +141,11 @@ export class Wallet {
     return this.#wakeWatcherAfter(this.#spends.payInvoice(invoice));
   }
 
+  /** Proves the wallet's key to a terminal, without the network. It moves no money, and shows the key, as a payment does. */
+  signChallenge(challenge: Challenge): Promise<ChallengeResponse> {
+    return signChallenge(this.network.networkId, challenge, this.#context.signer);
+  }
+
   /**
    * Moves `amount` from the ledger account into a new lock, and returns its ID once the ledger has accepted it. After a
    * `CallError`, a call with the same `requestId` completes that funding. So does one without an ID and with the same amount,
@@ -197,6 +204,7 @@ export class Wallet {
       if (await renewLocks(this.#transfers, committees, reading.statuses)) reading = await refresh();
       await this.#funder.recycleLocks(reading.statuses);
       if (this.#watcher !== undefined) await collectReturns(context, reading.fundsByCommittee);
+      await recordHolds(context);
       await recordRefunds(context);
       return this.getBalance();
     });

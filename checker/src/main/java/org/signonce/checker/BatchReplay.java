@@ -154,6 +154,7 @@ final class BatchReplay {
             case BondRelease release -> bonds -= sendCredit(ACCOUNT_KIND, release.operator(), release.amount());
             case AccountCredit credit -> accounts += receiveCredit(ACCOUNT_KIND, credit.account(), credit.amount());
             case ReturnsCollection collection -> collections.add(collection);
+            case LedgerEntry.HoldClosure closure -> applyHoldClosure(closure);
             case Release release -> returnCoins(release.owner(), release.committeeId(), release.sumAmount());
             case ReturnsMove(var operationId, var _, var owner, var lockId, long amount) ->
                 accounts -= lockId == null ? sendCredit(ACCOUNT_KIND, owner, amount) : sendLock(operationId, amount);
@@ -194,6 +195,9 @@ final class BatchReplay {
             case SETTLED, SETTLED_TO_ACCOUNT -> {
                 if (settlement.outcome() == SpendOutcome.SETTLED && spend.payeeLockId() != null) {
                     locks -= sendLock(spend.id(), spend.amount());
+                } else if (spend.isHold()) {
+                    locks -= spend.amount();
+                    accounts += spend.amount();
                 } else {
                     locks -= sendCredit(ACCOUNT_KIND, spend.payee(), spend.amount());
                 }
@@ -202,6 +206,15 @@ final class BatchReplay {
             case CLAIMED -> sendCredit(CLAIM_KIND ^ spend.payee().word0(), spend.id(), spend.amount());
             case CLAIM_VOIDED -> {}
         }
+    }
+
+    /** An open hold counts among the accounts of its owner's partition. Its rest returns like the coins of a lock. */
+    private void applyHoldClosure(LedgerEntry.HoldClosure closure) {
+        SpendFields spend = closure.spend();
+        sendCredit(ACCOUNT_KIND, spend.payee(), closure.capturedAmount());
+        accounts -= spend.amount();
+        locks += closure.getReturnedAmount();
+        returnCoins(spend.owner(), spend.committeeId(), closure.getReturnedAmount());
     }
 
     private void returnCoins(Bytes32 owner, int committeeId, long amount) {

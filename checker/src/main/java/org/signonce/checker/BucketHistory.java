@@ -44,6 +44,7 @@ final class BucketHistory {
     final Map<Bytes32, LockEvents> locks = new HashMap<>();
     final Map<Bytes32, RefundEvents> refunds = new HashMap<>();
     final AccountChecker accounts;
+    final HoldChecker holds;
     final ReturnBalanceChecker returns = new ReturnBalanceChecker();
     /** The owners that the run's clients recorded. An existing cluster also holds the owners of other runs. */
     final Set<Bytes32> recordedOwners = new HashSet<>();
@@ -56,6 +57,7 @@ final class BucketHistory {
         this.context = context;
         this.findings = context.findings();
         this.accounts = new AccountChecker(context);
+        this.holds = new HoldChecker(context);
         this.hasher = new DomainHasher(Bytes32.parseHex(context.facts().networkId()));
     }
 
@@ -93,6 +95,7 @@ final class BucketHistory {
                 history.hasReversalReceipt = true;
                 history.finalReversalTimeMillis = Math.min(history.finalReversalTimeMillis, fields.getLong());
             }
+            case CAPTURE -> holds.addRequest(history, fields.getLong(), fields.get() == 1);
             case REVERSAL_RECEIPT -> history.hasReversalReceipt = true;
             case REFUND -> {
                 history.isRefundRequested = true;
@@ -189,6 +192,12 @@ final class BucketHistory {
             case FundedRefund refund ->
                 getRefunds(refund.spendId()).addRequest(height, refund.amount(), /* isFunded= */ true);
             case RefundPayment payment -> getRefunds(payment.spendId()).addPayment(height, payment.amount());
+            case LedgerEntry.HoldClosure closure -> {
+                var position = new EntryPosition(height, order);
+                holds.addClosure(getSpend(closure.spend()), closure, position);
+                returns.addChange(
+                        closure.spend().owner(), closure.spend().committeeId(), position, closure.getReturnedAmount());
+            }
             case Reclaim reclaim -> addReclaim(reclaim, height, order);
             case RefundDebit debit ->
                 getRefunds(debit.spendId()).addRequest(height, debit.amount(), /* isFunded= */ true);

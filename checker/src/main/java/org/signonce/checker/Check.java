@@ -46,6 +46,11 @@ enum Check {
     RESERVE_MOVED("reserves"),
     REFUND_UNFUNDED("reserves"),
 
+    HOLD_CLOSED_TWICE("holds"),
+    HOLD_MISMATCH("holds"),
+    CAPTURE_MISMATCH("holds"),
+    HOLD_EXPIRED_EARLY("holds"),
+    HOLD_EXPIRED_LATE("holds"),
     ACQUIRER_CHANGED("acquirers"),
     ROTATION_UNAUTHORIZED("acquirers"),
     INVALID_REQUEST_ACCEPTED("validity"),

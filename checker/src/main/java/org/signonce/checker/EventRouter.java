@@ -106,6 +106,7 @@ final class EventRouter {
                     REFUND,
                     SUBMISSION,
                     FINAL_REVERSAL,
+                    CAPTURE,
                     REFUSED_RETRY -> {
                 Bytes32 owner = SpendFields.peekOwner(HistoryReader.readByteString(fields.duplicate()));
                 buckets.addEvent(owner, type.ordinal(), 0, 0, fields);
@@ -160,6 +161,10 @@ final class EventRouter {
     private void routeEntry(LedgerEntry entry, Location location) {
         switch (entry) {
             case Settlement settlement -> routeSettlement(settlement, location);
+            case LedgerEntry.HoldClosure closure -> {
+                routeToKey(closure.spend().owner(), location);
+                expectedReserves.merge(closure.spend().payee(), closure.capturedAmount(), Long::sum);
+            }
             case Reversal reversal -> routeToKey(reversal.spend().owner(), location);
             case Refund refund -> routeToKey(refund.spend().owner(), location);
             case ClaimRefund refund -> routeToKey(refund.owner(), location);
@@ -208,7 +213,8 @@ final class EventRouter {
                     location.order(),
                     ByteBuffer.wrap(lockId.toByteArray()));
         } else if (context.facts().hasRulesVersion2(location.height())
-                && !spend.payee().equals(spend.owner())) {
+                && !spend.payee().equals(spend.owner())
+                && !spend.isHold()) {
             expectedReserves.merge(spend.payee(), spend.amount(), Long::sum);
         }
     }

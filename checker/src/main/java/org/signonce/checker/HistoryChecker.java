@@ -136,6 +136,7 @@ public final class HistoryChecker implements AutoCloseable {
         new SettlementChecker(context, bucket).checkSettlement();
         new AcceptanceChecker(context).checkAcceptances(bucket);
         new RefundChecker(context, bucket).checkRefunds();
+        bucket.holds.checkHolds(bucket.spends.values());
         bucket.accounts.checkAccounts();
         bucket.returns.checkBalances(context.findings());
     }

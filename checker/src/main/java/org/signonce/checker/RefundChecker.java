@@ -63,7 +63,7 @@ final class RefundChecker {
         NetworkFacts facts = context.facts();
         return facts.hasRulesVersion2(history.settlementHeight)
                 && !history.spend.payee().equals(history.spend.owner())
-                && history.reversalHeight <= facts.getMinReleaseHeight(history.settlementHeight);
+                && history.reversalHeight <= facts.getMinReleaseHeight(history.getPaymentHeight());
     }
 
     /** Rules version 1 limits the refunds of a claim by its amount, and a history may lack the bonds' payments. */

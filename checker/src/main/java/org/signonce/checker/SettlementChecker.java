@@ -157,13 +157,13 @@ final class SettlementChecker {
         }
         if (history.isRefundAcknowledged) {
             findings.addCount("merchant_refunds", 1);
-            if (history.isPayeeCredited() && history.refundOrdered != spend.amount()) {
+            if (history.isPayeeCredited() && history.refundOrdered != history.getLockPaidAmount()) {
                 findings.addViolation(
                         Check.REFUND_MISMATCH,
                         "the acknowledged refund of spend %s ordered %d of %d",
                         spend.id(),
                         history.refundOrdered,
-                        spend.amount());
+                        history.getLockPaidAmount());
             }
         }
     }
@@ -250,7 +250,8 @@ final class SettlementChecker {
         }
         long returnHeight = history.isVoided
                 ? consumptionHeight
-                : bucket.getRefunds(spend.id()).getCompletionHeight();
+                : Math.max(
+                        history.holdClosureHeight, bucket.getRefunds(spend.id()).getCompletionHeight());
         findings.addCount("max_failed_tap_return_batches", returnHeight - history.reversalHeight + 1);
         findings.addCount("failed_honest_taps_with_deadline", deadline == ReturnDeadlines.NO_DEADLINE ? 0 : 1);
         if (returnHeight > deadline) {

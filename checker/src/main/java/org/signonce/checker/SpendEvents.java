@@ -3,6 +3,7 @@ package org.signonce.checker;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.signonce.checker.CommitteeTable.Committee;
+import org.signonce.checker.wire.LedgerEntry;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
 import org.signonce.checker.wire.SpendFields;
 
@@ -58,6 +59,9 @@ final class SpendEvents {
     long settlementVoterMask;
     /** What the locks paid of a claimed spend. */
     long partlyPaidAmount;
+
+    LedgerEntry.@Nullable HoldClosure holdClosure;
+    long holdClosureHeight = -1;
 
     long reversalHeight = -1;
     long reversalOrder;
@@ -120,10 +124,23 @@ final class SpendEvents {
 
     /** Returns what the payee received from the locks. */
     long getLockPaidAmount() {
+        if (isHeld()) {
+            return holdClosure == null ? 0 : holdClosure.capturedAmount();
+        }
         if (isPayeeCredited()) {
             return spend.amount();
         }
         return outcome == SpendOutcome.CLAIMED ? partlyPaidAmount : 0;
+    }
+
+    /** Returns whether the certificate has opened a hold. */
+    boolean isHeld() {
+        return spend.isHold() && outcome == SpendOutcome.SETTLED;
+    }
+
+    /** Returns the batch with which the reversal window starts. */
+    long getPaymentHeight() {
+        return isHeld() ? holdClosureHeight : settlementHeight;
     }
 
     boolean isPayeeCredited() {

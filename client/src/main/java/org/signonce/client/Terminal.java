@@ -2,14 +2,18 @@ package org.signonce.client;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.client.wallet.Futures;
+import org.signonce.protocol.Capture;
+import org.signonce.protocol.Challenge;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.CaptureRequest;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.RefundRequest;
@@ -80,6 +84,39 @@ public final class Terminal implements AutoCloseable {
     /** Issues an invoice for {@code amount} minor units, with a payment ID that is valid for this tap alone. */
     public Tap beginTap(long amount) {
         return loop.environment().callOnLoop(() -> host.beginTap(credential, amount));
+    }
+
+    /**
+     * Issues an invoice for a hold. After its acceptance, keep the payment's {@link Payment#spend spend} for the {@link #capture}. The owner
+     * gets back what is not captured within {@code duration}.
+     */
+    public Tap beginHold(long amount, Duration duration) {
+        return loop.environment().callOnLoop(() -> host.beginHold(credential, amount, duration));
+    }
+
+    /** Issues an invoice that adds {@code amount} to {@code hold}. After its acceptance, list its spend in the {@link Capture}. */
+    public Tap beginIncrement(Spend hold, long amount) {
+        return loop.environment().callOnLoop(() -> host.beginIncrement(credential, hold, amount));
+    }
+
+    /** Captures or cancels a hold of any of the merchant's terminals. Keep and repeat {@code capture} while the outcome is retryable. */
+    public SettlementOutcome capture(Capture capture) {
+        return captureAll(List.of(capture), QUERY_TIMEOUT).getFirst();
+    }
+
+    /** Like {@link #capture}, with one outcome for each of {@code captures}. Each is repeated until {@code timeout} has passed. */
+    public List<SettlementOutcome> captureAll(List<Capture> captures, Duration timeout) {
+        List<CaptureRequest> requests = captures.stream()
+                .map(capture -> new CaptureRequest(credential, capture))
+                .toList();
+        return loop.environment().await(callback -> host.getCaptureSender().captureHolds(requests, timeout, callback));
+    }
+
+    /** Returns a new challenge, with which a wallet proves its key and pays nothing. It needs no network. */
+    public Challenge createChallenge() {
+        return loop.environment()
+                .callOnLoop(() -> Challenge.createRandom(
+                        credential.merchant(), loop.environment().getRandom()));
     }
 
     public TapResult submit(Tap tap, Payment payment) {

@@ -16,6 +16,7 @@ import org.signonce.client.wallet.Transfer;
 import org.signonce.client.wallet.WalletAgent;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
+import org.signonce.protocol.Challenge;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.crypto.PublicKey;
@@ -135,6 +136,11 @@ public final class Wallet implements AutoCloseable {
     /** Signs a payment, offline. Concurrent calls get disjoint ranges; an invoice is signed only once. */
     public Payment pay(Invoice invoice) {
         return loop.await(() -> agent.pay(invoice));
+    }
+
+    /** Proves the wallet's key to a terminal, offline. It moves no money, and shows the terminal the key, as a payment does. */
+    public Challenge.Response signChallenge(Challenge challenge) {
+        return loop.environment().callOnLoop(() -> agent.signChallenge(challenge));
     }
 
     /**

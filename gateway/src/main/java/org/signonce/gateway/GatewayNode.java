@@ -19,6 +19,7 @@ import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.health.HealthReporter;
 import org.signonce.gateway.health.WeightTable;
+import org.signonce.gateway.hold.CaptureService;
 import org.signonce.gateway.lane.LaneRouter;
 import org.signonce.gateway.lane.PaymentForwarder;
 import org.signonce.gateway.lane.ReversalForwarder;
@@ -81,6 +82,7 @@ public final class GatewayNode implements Node {
     private final int groupIndex;
     private @Nullable Components components;
     private @Nullable StorageScrubber scrubber;
+    private @Nullable CaptureService captures;
 
     private record Components(
             Receiver receiver,
@@ -146,7 +148,7 @@ public final class GatewayNode implements Node {
         new AnnouncementReplica(environment, directory, receiver.getAnnouncements()).start();
         AnnouncementRelay.start(environment, directory, self, receiver.getAnnouncements());
         LedgerClient ledger = createLedgerClient(environment, Duration.ZERO);
-        Authorizer authorizer = new Authorizer(tokens);
+
         AdmissionControl admission = new AdmissionControl(environment, config);
         RecentReversals recentReversals = new RecentReversals();
         SequencedMap<Endpoint, Integer> sitesByPeer = membership.numberPeerSites(config.memberSites());
@@ -161,6 +163,7 @@ public final class GatewayNode implements Node {
         ledgerUpgrade.start();
         // The ledger, and every gateway that may take an outbox entry over, must decode them.
         BooleanSupplier usesCompactBundles = () -> ledgerUpgrade.isLedgerUpgraded() && paymentIds.getLayout() > 0;
+        Authorizer authorizer = new Authorizer(tokens, usesCompactBundles);
         CertificateStore certificates = new CertificateStore(
                 environment, directory, certificateOutbox, receiver.getTimeBound(), usesCompactBundles);
         var transport = new MixedGroupTransport(environment.getNetwork(), membership, certificateOutbox, certificates);
@@ -261,6 +264,8 @@ public final class GatewayNode implements Node {
                         environment, directory, self, receiver, ledger, certificateOutbox, claimElection),
                 DiscardLog.readIds(environment.getStorage(), networkId));
         new LedgerRelay(environment, directory).registerMethods();
+        captures = new CaptureService(environment, authorizer, secrets.reversalKeySource(), ledger);
+        captures.registerMethods();
         reversalService.start();
         formerCompletions.start();
         CompletionOutboxPeer.registerMethods(environment.getNetwork(), networkId, reversalService);
@@ -320,6 +325,11 @@ public final class GatewayNode implements Node {
     /** Returns the service for reversals and completions. The node must be started. */
     public ReversalService getReversalService() {
         return getComponents().reversals;
+    }
+
+    /** Returns the service that closes holds. The node must be started. */
+    public CaptureService getCaptureService() {
+        return Objects.requireNonNull(captures, "the gateway is not started");
     }
 
     /** Returns the service for refunds and status queries. The node must be started. */

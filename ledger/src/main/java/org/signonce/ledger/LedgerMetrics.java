@@ -34,6 +34,10 @@ final class LedgerMetrics {
                     "Reclaims that wait for a fallback time",
                     fromStatus(PartitionStatus::queuedReclaimCount)),
             new Gauge(
+                    "open_holds",
+                    "Holds that wait for their capture or expiry",
+                    partition -> partition.getView().countOpenHolds()),
+            new Gauge(
                     "unreturned_spends",
                     "Voided spends that wait for a gateway to return their coins",
                     partition -> partition.getView().countVoidedSpends()),

@@ -8,6 +8,11 @@ import org.signonce.protocol.codec.Encodable;
 
 /** One tap: the terminal's ID within its merchant, and a 128-bit nonce that the terminal uses once. */
 public record PaymentId(long terminalId, long nonceHigh, long nonceLow) implements Encodable {
+    public static final int MAX_HOLD_SECONDS = (1 << 24) - 1;
+
+    /** The first 40 bits of the nonce of a hold. The next 24 are its duration in seconds. */
+    private static final long HOLD_MARKER = 0x401d401d40L << 24;
+
     public PaymentId {
         Arguments.requireNonNegative("terminalId", terminalId);
     }
@@ -36,6 +41,17 @@ public record PaymentId(long terminalId, long nonceHigh, long nonceLow) implemen
             throw new IllegalArgumentException(
                     "the terminal ID in a payment ID must be a number from 0 to " + Long.MAX_VALUE, exception);
         }
+    }
+
+    /** Returns the ID of a hold that lasts {@code seconds}. It keeps the terminal and the last 64 bits of the nonce. */
+    public PaymentId toHoldId(long seconds) {
+        Arguments.requireInRange("hold duration in seconds", seconds, 1, MAX_HOLD_SECONDS);
+        return new PaymentId(terminalId, HOLD_MARKER | seconds, nonceLow);
+    }
+
+    /** Returns the duration of the hold that this ID names, or 0 if it names a purchase. */
+    public int getHoldSeconds() {
+        return (nonceHigh & ~MAX_HOLD_SECONDS) == HOLD_MARKER ? (int) (nonceHigh & MAX_HOLD_SECONDS) : 0;
     }
 
     public static PaymentId readFrom(ByteReader reader) {

@@ -29,13 +29,20 @@ public enum RefusalCode implements Encodable {
     QUORUM_UNAVAILABLE(18, true, "too few guarantors are available for a quorum"),
     OVERLOADED(19, true, "the node is overloaded"),
     UNAVAILABLE(20, true, "the node cannot serve the request now"),
-    NOT_SETTLED(21, true, "the payment to refund has not credited its payee"),
+    NOT_SETTLED(21, true, "the payment has not reached the ledger, or the hold to refund is not captured"),
     REFUND_LIMIT_EXCEEDED(22, false, "the refunds would exceed what the payment has paid"),
     REVERSAL_KEY_UNREGISTERED(23, true, "the merchant has not registered its acquirer's reversal key"),
     REFUND_ID_REUSED(24, false, "an earlier refund of this payment has the same ID and another amount"),
     INSUFFICIENT_FUNDS(
             25, false, "the merchant's available balance did not cover the refund; add funds, and use a new refund ID"),
-    REVERSAL_NOT_FINAL(26, true, "the ledger has recorded the reversal, but too few guarantors have");
+    REVERSAL_NOT_FINAL(26, true, "the ledger has recorded the reversal, but too few guarantors have"),
+    HOLD_CAPTURED(28, false, "the hold is already captured, under another capture ID"),
+    HOLD_CANCELED(29, false, "the hold is canceled or reversed"),
+    HOLD_EXPIRED(30, false, "the hold has expired"),
+    NOT_HELD(31, false, "the ledger has booked this payment as a purchase or a claim; refund what is not due"),
+    CAPTURE_ID_REUSED(32, false, "the hold is already captured, under this capture ID and with another amount"),
+    CAPTURE_LIMIT_EXCEEDED(33, false, "the amount exceeds the hold and its open increments"),
+    WRONG_WALLET(34, false, "the increment is from another wallet or committee than its hold");
 
     private static final @Nullable RefusalCode[] BY_ID = new RefusalCode[256];
 

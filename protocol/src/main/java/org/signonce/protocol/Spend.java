@@ -140,6 +140,11 @@ public final class Spend implements Encodable {
         };
     }
 
+    /** Returns whether the payee receives only what it captures. The terminal and the owner agree on that through the payment ID. */
+    public boolean isHold() {
+        return paymentId.getHoldSeconds() > 0 && isMerchantPayment();
+    }
+
     /** Returns whether {@code other} is a different spend that consumes one of this spend's coins. */
     public boolean conflictsWith(Spend other) {
         return !equals(other)

@@ -212,6 +212,7 @@ final class AccessProbe implements AutoCloseable {
         callMethod(GatewayMethods.SUBMIT_PAYMENTS, requests);
         callMethod(GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE, new AdvisedPayments(requests, 100));
         callMethod(GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS, new AdvisedPayments(requests, 100));
+        callMethod(GatewayMethods.CAPTURE_HOLDS, List.of());
         callMethod(GatewayMethods.REFUND_PAYMENTS, List.of(new RefundRequest(credential, spend, 1, 1)));
         callMethod(
                 GuarantorMethods.MARK_REVERSED,
@@ -261,6 +262,9 @@ final class AccessProbe implements AutoCloseable {
         callMethod(GatewayMethods.RELEASE_COINS, List.of(order));
         callMethod(GuarantorMethods.REQUEST_STATEMENTS, List.of(order, reversed));
         callMethod(WatchtowerMethods.REPORT_STATEMENTS, statements);
+        callMethod(
+                LedgerMethods.SUBMIT_CAPTURES,
+                Endorsement.signCaptures(networkId, List.of(), ownKey).encode());
         callMethod(
                 LedgerMethods.SUBMIT_RELEASES,
                 CoinRelease.LIST_CODEC.encode(

@@ -201,6 +201,7 @@ class HttpApiTest {
                                 CLUSTER, merchantKey, "a", wallets.getFirst().getPublicKey(), 3))
                 .requireSuccess();
         assertEvidenceIsStreamed(payments.getFirst().spend());
+        new HoldApiScenario(CLUSTER, api).runRequests();
         assertThat(api.getSuccessfulOperationIds())
                 .containsExactlyInAnyOrderElementsOf(HttpApiClient.DOCUMENT.listOperationIds());
     }

@@ -55,7 +55,7 @@ final class OpenApiDocument {
     /** Fails unless the document describes this successful exchange, and returns the ID of its operation. */
     String checkSuccess(HttpResponse<?> response, @Nullable JsonNode requestBody, @Nullable JsonNode responseBody) {
         URI uri = response.request().uri();
-        String template = uri.getPath().replaceAll("(?<=/payments/)[^/]+", "{id}");
+        String template = uri.getPath().replaceAll("(?<=/payments/|/holds/)[^/]+", "{id}");
         String pointer = "/paths/" + template.replace("/", "~1") + "/"
                 + response.request().method().toLowerCase(Locale.ROOT);
         JsonNode operation = root.at(pointer);

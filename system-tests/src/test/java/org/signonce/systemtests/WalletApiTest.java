@@ -57,6 +57,11 @@ class WalletApiTest {
         runPagesTest("page-messages-test.js");
     }
 
+    @Test
+    void pagesShowEachEndOfAHold() throws Exception {
+        runPagesTest("hold-pages-test.js");
+    }
+
     /** Runs in a copy of the npm package, which {@link ConsoleTest} may install at the same time. */
     private static void runPagesTest(String scriptName) throws Exception {
         NodeSpec guarantor = CLUSTER.getDeployment().listNodes(Role.GUARANTOR).getFirst();

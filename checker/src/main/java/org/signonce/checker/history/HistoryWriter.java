@@ -110,6 +110,11 @@ public final class HistoryWriter implements AutoCloseable {
         beginRecord(RecordType.REFUND, 1, spend).put((byte) (acknowledged ? 1 : 0));
     }
 
+    /** Records that a merchant asked to capture {@code amount} of a hold, or with 0 to cancel it, and whether that was acknowledged. */
+    public synchronized void recordCapture(byte[] spend, long amount, boolean acknowledged) {
+        beginRecord(RecordType.CAPTURE, 9, spend).putLong(amount).put((byte) (acknowledged ? 1 : 0));
+    }
+
     /** Records the ledger's receipt for a reclaim, which must run in the batch at {@code receiptHeight}. */
     public synchronized void recordReclaimReceipt(byte[] ownerKey, byte[] lockId, long receiptHeight) {
         beginRecord(RecordType.RECLAIM_RECEIPT, 8, ownerKey, lockId).putLong(receiptHeight);

@@ -23,5 +23,6 @@ public enum RecordType {
     LEDGER_OUTAGE,
     TERMINAL_REFUSAL,
     REFUSED_RETRY,
-    DENIAL_EVIDENCE
+    DENIAL_EVIDENCE,
+    CAPTURE
 }

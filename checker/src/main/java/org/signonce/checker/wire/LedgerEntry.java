@@ -94,6 +94,21 @@ public sealed interface LedgerEntry {
         }
     }
 
+    /** The ends of a hold, in the order of their IDs from 1. */
+    enum HoldEnd {
+        CAPTURED,
+        CANCELED,
+        EXPIRED;
+
+        private static final List<HoldEnd> VALUES = List.of(values());
+    }
+
+    record HoldClosure(HoldEnd end, long capturedAmount, SpendFields spend) implements LedgerEntry {
+        public long getReturnedAmount() {
+            return spend.amount() - capturedAmount;
+        }
+    }
+
     record AccountCredit(Bytes32 account, long amount) implements LedgerEntry {}
 
     /** A certified lock can pay before it is confirmed. */
@@ -173,6 +188,7 @@ public sealed interface LedgerEntry {
                         Bytes32.readKey(in),
                         readAmount(in),
                         Wire.readIntVarint(in));
+            case 20 -> new HoldClosure(HoldEnd.VALUES.get(in.get() - 1), readAmount(in), SpendFields.read(in, hasher));
             case 24 -> readRelease(in);
             case 32 -> new AccountCredit(Bytes32.readKey(in), readAmount(in));
             case 33, 50 -> new LockCredit(LockFields.read(in, hasher), /* isCertified= */ tag == 50);

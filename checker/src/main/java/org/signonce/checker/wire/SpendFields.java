@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A decoded spend.
  *
  * @param payee the payee's account, or the owner of the new lock if {@code payeeLockId} is not null
+ * @param holdSeconds the duration of a hold, or 0 if the spend is none
  */
 public record SpendFields(
         Bytes32 id,
@@ -17,9 +18,11 @@ public record SpendFields(
         List<Range> inputs,
         long amount,
         Bytes32 payee,
-        @Nullable Bytes32 payeeLockId) {
+        @Nullable Bytes32 payeeLockId,
+        int holdSeconds) {
     private static final int VERSION = 1;
     private static final int NONCE_BYTES = 16;
+    private static final long HOLD_MARKER = 0x401d401d40L;
 
     /** The coins {@code [start, end)} of one lock. */
     public record Range(Bytes32 lockId, long start, long end) {
@@ -54,10 +57,26 @@ public record SpendFields(
         }
         PayeeFields payee = PayeeFields.read(input);
         Wire.readVarint(input); // The terminal ID.
+        long nonceHigh = input.getLong(input.position());
         input.position(input.position() + NONCE_BYTES);
         Bytes32 id = hasher.computeHash("spend", Wire.sliceSince(input, start));
+        Bytes32 payeeLockId = payee.computeLockId(amount, id, hasher);
+        boolean isHold = nonceHigh >>> 24 == HOLD_MARKER
+                && payeeLockId == null
+                && !payee.key().equals(owner);
         return new SpendFields(
-                id, owner, committeeId, inputs, amount, payee.key(), payee.computeLockId(amount, id, hasher));
+                id,
+                owner,
+                committeeId,
+                inputs,
+                amount,
+                payee.key(),
+                payeeLockId,
+                isHold ? (int) (nonceHigh & 0xffffff) : 0);
+    }
+
+    public boolean isHold() {
+        return holdSeconds > 0;
     }
 
     public boolean conflictsWith(SpendFields other) {

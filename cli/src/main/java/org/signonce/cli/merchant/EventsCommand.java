@@ -25,7 +25,7 @@ final class EventsCommand extends ApiCommand {
     @Option(
             names = "--type",
             paramLabel = "TYPE",
-            description = "Only received, reversed, returned, refunded or claimed.")
+            description = "Only received, reversed, returned, refunded, claimed, held, captured, canceled or expired.")
     private @Nullable String type;
 
     @Option(

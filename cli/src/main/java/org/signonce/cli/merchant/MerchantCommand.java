@@ -37,6 +37,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             PaymentCommand.class,
             RefundCommand.class,
+            HoldCommand.class,
             EventsCommand.class,
             ReportCommand.class,
             PayoutCommand.class,

@@ -129,8 +129,8 @@ final class PayCommand extends WalletSubcommand {
         }
         SettlementOutcome status = terminal.getPaymentStatus(payment.spend());
         return switch (status.state()) {
-            case VOIDED, REFUND_DUE -> false;
-            case RECEIVED, CONFIRMED, CLAIMED, REFUNDED, REFUND_OWED -> true;
+            case VOIDED, REFUND_DUE, CANCELED, EXPIRED -> false;
+            case RECEIVED, CONFIRMED, CLAIMED, REFUNDED, REFUND_OWED, HELD, CAPTURED -> true;
             // It was never submitted, or its certificate is on its way to the ledger.
             case UNKNOWN ->
                 terminal.submit(Tap.resume(credential, payment.spend()), payment, timeout)

@@ -29,6 +29,7 @@ import picocli.CommandLine.Option;
             FundCommand.class,
             PayCommand.class,
             SignCommand.class,
+            ProveCommand.class,
             SendCommand.class,
             WalletCommand.ShowKey.class,
             WalletCommand.ShowBalance.class,

@@ -27,7 +27,7 @@ import org.signonce.protocol.crypto.NetworkId;
  * restart can issue an ID twice.
  *
  * <p>Overlapping taps share a group seed, so that one later tap proves them all. A tap's own seed is used while another of
- * its group is undecided, or if one has failed.
+ * its group is undecided, or if one has failed. The ID of a hold states its duration, so a successor has the duration of the taps that it proves.
  */
 final class SuccessorIds {
     private static final int SUCCESSOR_COUNT = 8;
@@ -38,7 +38,7 @@ final class SuccessorIds {
     private record Seeds(Hash groupSeed, Hash tapSeed) {}
 
     /** A seed whose taps are all accepted, and of which no successor has been accepted yet. */
-    private record Proof(Hash seed, Hash groupSeed, List<PaymentId> issuedIds, List<Long> intentIds) {}
+    private record Proof(int holdSeconds, Hash seed, Hash groupSeed, List<PaymentId> issuedIds, List<Long> intentIds) {}
 
     private final RandomGenerator random;
     private final NetworkId networkId;
@@ -46,6 +46,7 @@ final class SuccessorIds {
     private final ArrayDeque<Proof> proofs = new ArrayDeque<>();
     private @Nullable Hash groupSeed;
     private int undecidedMemberCount;
+    private int groupHoldSeconds;
 
     SuccessorIds(RandomGenerator random, NetworkId networkId) {
         this.random = random;
@@ -54,34 +55,54 @@ final class SuccessorIds {
 
     /** Returns the lookups of which each would prove the acceptance of an intent with {@code seeds}, the likeliest first. */
     static List<PaymentLookup> listLookups(
-            NetworkId networkId, GatewayCredential credential, List<? extends Encodable> seeds) {
+            NetworkId networkId, GatewayCredential credential, int holdSeconds, List<? extends Encodable> seeds) {
         return IntStream.range(0, SUCCESSOR_COUNT)
                 .boxed()
-                .flatMap(index ->
-                        seeds.stream().map(seed -> deriveSuccessor(networkId, credential.terminalId(), seed, index)))
+                .flatMap(index -> seeds.stream()
+                        .map(seed -> deriveSuccessor(networkId, credential.terminalId(), holdSeconds, seed, index)))
                 .map(paymentId -> new PaymentLookup(credential, paymentId))
                 .toList();
     }
 
-    private static PaymentId deriveSuccessor(NetworkId networkId, long terminalId, Encodable seed, int index) {
+    private static PaymentId deriveSuccessor(
+            NetworkId networkId, long terminalId, int holdSeconds, Encodable seed, int index) {
         Hash nonce = networkId.hash(DOMAIN, new ByteWriter().write(seed).writeVarint(index));
-        return new PaymentId(terminalId, nonce.word0(), nonce.word1());
+        return applyDuration(new PaymentId(terminalId, nonce.word0(), nonce.word1()), holdSeconds);
+    }
+
+    /** Returns the ID of a purchase if {@code holdSeconds} is 0, even if the random bits of {@code paymentId} name a hold. */
+    private static PaymentId applyDuration(PaymentId paymentId, int holdSeconds) {
+        if (holdSeconds > 0) {
+            return paymentId.toHoldId(holdSeconds);
+        }
+        return paymentId.getHoldSeconds() == 0
+                ? paymentId
+                : new PaymentId(paymentId.terminalId(), 0, paymentId.nonceLow());
     }
 
     /** Returns a random ID that passes {@code homeFilter}, which must accept at least one group. */
-    static PaymentId createRandomId(long terminalId, RandomGenerator random, Predicate<PaymentId> homeFilter) {
-        return Stream.generate(() -> PaymentId.createRandom(terminalId, random))
+    static PaymentId createRandomId(
+            long terminalId, int holdSeconds, RandomGenerator random, Predicate<PaymentId> homeFilter) {
+        return Stream.generate(() -> applyDuration(PaymentId.createRandom(terminalId, random), holdSeconds))
                 .filter(homeFilter)
                 .findFirst()
                 .orElseThrow();
     }
 
     /** Skips the successors that fail {@code homeFilter}. If none passes, the {@link AcceptanceRecorder} notes the taps of the seed. */
-    PaymentId createPaymentId(long terminalId, Predicate<PaymentId> homeFilter) {
-        Proof proof = proofs.pollFirst();
+    PaymentId createPaymentId(long terminalId, int holdSeconds, Predicate<PaymentId> homeFilter) {
+        Proof proof = proofs.stream()
+                .filter(candidate -> candidate.holdSeconds() == holdSeconds)
+                .findFirst()
+                .orElse(null);
+        proofs.remove(proof);
         while (proof != null && proof.issuedIds().size() < SUCCESSOR_COUNT) {
             PaymentId paymentId = deriveSuccessor(
-                    networkId, terminalId, proof.seed(), proof.issuedIds().size());
+                    networkId,
+                    terminalId,
+                    holdSeconds,
+                    proof.seed(),
+                    proof.issuedIds().size());
             proof.issuedIds().add(paymentId);
             if (homeFilter.test(paymentId)) {
                 if (proof.issuedIds().size() < SUCCESSOR_COUNT) {
@@ -90,16 +111,21 @@ final class SuccessorIds {
                 return paymentId;
             }
         }
-        return createRandomId(terminalId, random, homeFilter);
+        return createRandomId(terminalId, holdSeconds, random, homeFilter);
     }
 
     /** Returns the seeds to log with the tap's intent. The first successor of a new seed passes {@code homeFilter}. */
     List<Hash> recordSubmission(Tap tap, Predicate<PaymentId> homeFilter) {
         long terminalId = tap.credential.terminalId();
-        if (groupSeed == null) {
-            groupSeed = generateSeed(terminalId, homeFilter);
+        int holdSeconds = tap.getInvoice().paymentId().getHoldSeconds();
+        if (holdSeconds != groupHoldSeconds) {
+            startGroup();
+            groupHoldSeconds = holdSeconds;
         }
-        var seeds = new Seeds(groupSeed, generateSeed(terminalId, homeFilter));
+        if (groupSeed == null) {
+            groupSeed = generateSeed(terminalId, holdSeconds, homeFilter);
+        }
+        var seeds = new Seeds(groupSeed, generateSeed(terminalId, holdSeconds, homeFilter));
         seedsByUndecidedTap.put(tap, seeds);
         undecidedMemberCount++;
         return List.of(seeds.groupSeed(), seeds.tapSeed());
@@ -130,7 +156,8 @@ final class SuccessorIds {
         if (proofs.size() == MAX_PROOF_COUNT) {
             proofs.removeFirst();
         }
-        proofs.addLast(new Proof(seed, seeds.groupSeed(), new ArrayList<>(), intentIds));
+        proofs.addLast(new Proof(
+                tap.getInvoice().paymentId().getHoldSeconds(), seed, seeds.groupSeed(), new ArrayList<>(), intentIds));
     }
 
     void recordFailure(Tap tap) {
@@ -144,10 +171,10 @@ final class SuccessorIds {
         undecidedMemberCount = 0;
     }
 
-    private Hash generateSeed(long terminalId, Predicate<PaymentId> homeFilter) {
+    private Hash generateSeed(long terminalId, int holdSeconds, Predicate<PaymentId> homeFilter) {
         return Stream.generate(
                         () -> new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong()))
-                .filter(seed -> homeFilter.test(deriveSuccessor(networkId, terminalId, seed, 0)))
+                .filter(seed -> homeFilter.test(deriveSuccessor(networkId, terminalId, holdSeconds, seed, 0)))
                 .findFirst()
                 .orElseThrow();
     }

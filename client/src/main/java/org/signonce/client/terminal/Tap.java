@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.PaymentDispatcher;
+import org.signonce.protocol.Capture;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
@@ -34,6 +35,9 @@ public final class Tap {
     final GatewayCredential credential;
     private final Invoice invoice;
     boolean consumed;
+
+    @Nullable
+    Spend incrementedHold;
 
     @Nullable
     Attempt attempt;
@@ -68,6 +72,9 @@ public final class Tap {
         }
         if (!spend.payee().equals(new Payee.Account(invoice.merchant()))) {
             return RefusalCode.WRONG_PAYEE;
+        }
+        if (incrementedHold != null && !Capture.isIncrement(incrementedHold, spend)) {
+            return RefusalCode.WRONG_WALLET;
         }
         return spend.amount() == invoice.amount() ? null : RefusalCode.WRONG_AMOUNT;
     }

@@ -10,7 +10,9 @@ import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.dispatch.PaymentDispatcher;
 import org.signonce.client.gateway.GatewayClient;
+import org.signonce.client.hold.CaptureSender;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.Capture;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
@@ -64,6 +66,7 @@ public final class TerminalHost {
     private final GatewayClient client;
     private final PaymentDispatcher dispatcher;
     private final PaymentFinder finder;
+    private final CaptureSender captureSender;
     private final IntentLog intents;
     private final ReversalQueue reversals;
     private final AcceptanceRecorder acceptances;
@@ -84,6 +87,7 @@ public final class TerminalHost {
         this.client = new GatewayClient(environment);
         this.dispatcher = new PaymentDispatcher(environment, router, HEDGE_DELAY_MILLIS);
         this.finder = new PaymentFinder(environment, router, client);
+        this.captureSender = new CaptureSender(environment, router);
         this.intents = new IntentLog(environment, config.flushIntervalMicros());
         this.reversals = new ReversalQueue(
                 environment,
@@ -134,11 +138,33 @@ public final class TerminalHost {
      * tap costs nothing.
      */
     public Tap beginTap(GatewayCredential terminal, long amount) {
+        return beginTap(terminal, amount, 0, null);
+    }
+
+    /** Like {@link #beginTap}, for a hold of {@code amount} that expires after {@code duration}, rounded up to seconds. */
+    public Tap beginHold(GatewayCredential terminal, long amount, Duration duration) {
+        long seconds = duration.plusNanos(999_999_999).toSeconds();
+        Arguments.requireInRange("duration in seconds", seconds, 1, PaymentId.MAX_HOLD_SECONDS);
+        return beginTap(terminal, amount, (int) seconds, null);
+    }
+
+    /** Like {@link #beginHold}, for a tap that only the wallet of {@code hold} can pay. */
+    public Tap beginIncrement(GatewayCredential terminal, Spend hold, long amount) {
+        return beginTap(terminal, amount, Capture.requireHold(hold).paymentId().getHoldSeconds(), hold);
+    }
+
+    public CaptureSender getCaptureSender() {
+        return captureSender;
+    }
+
+    private Tap beginTap(GatewayCredential terminal, long amount, int holdSeconds, @Nullable Spend incrementedHold) {
         Predicate<PaymentId> homeFilter = router.createHomeFilter(terminal.merchant());
         PaymentId paymentId = successors == null
-                ? SuccessorIds.createRandomId(terminal.terminalId(), environment.getRandom(), homeFilter)
-                : successors.createPaymentId(terminal.terminalId(), homeFilter);
-        return new Tap(terminal, new Invoice(terminal.merchant(), amount, paymentId));
+                ? SuccessorIds.createRandomId(terminal.terminalId(), holdSeconds, environment.getRandom(), homeFilter)
+                : successors.createPaymentId(terminal.terminalId(), holdSeconds, homeFilter);
+        Tap tap = new Tap(terminal, new Invoice(terminal.merchant(), amount, paymentId));
+        tap.incrementedHold = incrementedHold;
+        return tap;
     }
 
     /** Decides the tap within {@code timeout}, plus one log write if it is accepted. The callback runs once. */
@@ -421,13 +447,16 @@ public final class TerminalHost {
 
     /** A tap without {@code seeds} is known to have failed. */
     private void findAcceptance(PaymentLookup tap, List<? extends Encodable> seeds, Consumer<Boolean> callback) {
-        finder.findAny(SuccessorIds.listLookups(networkId, tap.credential(), seeds), hasSuccessor -> {
-            if (hasSuccessor || seeds.isEmpty()) {
-                callback.accept(hasSuccessor);
-            } else {
-                acceptances.findAcceptance(tap, callback);
-            }
-        });
+        finder.findAny(
+                SuccessorIds.listLookups(
+                        networkId, tap.credential(), tap.paymentId().getHoldSeconds(), seeds),
+                hasSuccessor -> {
+                    if (hasSuccessor || seeds.isEmpty()) {
+                        callback.accept(hasSuccessor);
+                    } else {
+                        acceptances.findAcceptance(tap, callback);
+                    }
+                });
     }
 
     private void finishReversal(ReversalQueue.Reversal reversal, SettlementOutcome outcome) {

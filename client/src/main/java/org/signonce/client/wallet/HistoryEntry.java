@@ -10,7 +10,7 @@ import org.signonce.protocol.crypto.PublicKey;
  * @param id the spend ID, which sender and recipient of a transfer share, or the funding ID of a top-up
  * @param timeMillis the ledger time at which the wallet signed it or learned of it
  * @param counterparty the merchant or recipient; a lock does not name its sender
- * @param refundedAmount what the merchant has paid back of a completed payment
+ * @param refundedAmount what the merchant has paid back of a completed payment; for a hold, that and the part that was not captured
  */
 public record HistoryEntry(
         Kind kind,
@@ -26,7 +26,9 @@ public record HistoryEntry(
         TRANSFER_SENT,
         /** A lock that this wallet directory did not create. After a restore, that is every lock. */
         TRANSFER_RECEIVED,
-        TOP_UP
+        TOP_UP,
+        /** A payment of which the merchant receives only what it captures. */
+        HOLD
     }
 
     /** The names are stable, and the order is the disk format. */
@@ -34,6 +36,12 @@ public record HistoryEntry(
         PENDING,
         COMPLETED,
         /** It was reversed or released, and costs nothing. */
-        FAILED
+        FAILED,
+        /** An open hold. It becomes {@link #COMPLETED} with its capture. */
+        HELD,
+        /** A hold that the merchant has returned whole. */
+        CANCELED,
+        /** A hold that nobody has captured in time, and that has returned whole. */
+        EXPIRED
     }
 }

@@ -85,11 +85,16 @@ final class HistoryLog {
 
     /** Ignores a repetition, which follows a crash before the wallet's next checkpoint. */
     void appendRecord(HistoryRecord record) {
+        appendRecord(record, /* isUpdate= */ false);
+    }
+
+    /** @param isUpdate whether {@code record} replaces an earlier one, as when its hold has closed */
+    void appendRecord(HistoryRecord record, boolean isUpdate) {
         Spend spend = record.spend();
         Key key = spend != null && record.entry().kind() == HistoryEntry.Kind.TRANSFER_SENT
                 ? Key.ofTransfer(spend.paymentId())
                 : new Key(record.entry().id().word0(), record.entry().id().word1());
-        if (!positionsByKey.containsKey(key)) {
+        if (isUpdate || !positionsByKey.containsKey(key)) {
             writeRecord(key, record);
         }
     }

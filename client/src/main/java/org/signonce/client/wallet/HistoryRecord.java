@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.HoldState;
+import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -49,7 +51,7 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
                         timeMillis,
                         spend.amount(),
                         null,
-                        HistoryEntry.State.COMPLETED,
+                        spend.isHold() ? HistoryEntry.State.HELD : HistoryEntry.State.COMPLETED,
                         0),
                 spend);
     }
@@ -92,6 +94,31 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
                 spend);
     }
 
+    /** Like {@link #applyStatus}, with the state of a hold. */
+    HistoryRecord applyDetails(SpendDetails details) {
+        HistoryRecord record = applyStatus(details.status());
+        return switch (spend != null && isPaid(details.status()) ? HoldState.findState(spend, details) : null) {
+            case null -> record;
+            case OPEN -> record.withState(HistoryEntry.State.HELD);
+            case CAPTURED -> record;
+            case CANCELED -> record.withState(HistoryEntry.State.CANCELED);
+            case EXPIRED -> record.withState(HistoryEntry.State.EXPIRED);
+        };
+    }
+
+    private HistoryRecord withState(HistoryEntry.State state) {
+        return new HistoryRecord(
+                new HistoryEntry(
+                        entry.kind(),
+                        entry.id(),
+                        entry.timeMillis(),
+                        entry.amount(),
+                        entry.counterparty(),
+                        state,
+                        entry.refundedAmount()),
+                spend);
+    }
+
     static boolean isPaid(SpendStatus status) {
         Decision decision = status.certificate();
         return decision != null && !decision.outcome().isRefusal() && status.reversal() == null;
@@ -101,7 +128,7 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
         return spend == null
                 ? entry
                 : new HistoryEntry(
-                        entry.kind(),
+                        spend.isHold() ? HistoryEntry.Kind.HOLD : entry.kind(),
                         entry.id(),
                         entry.timeMillis(),
                         entry.amount(),

@@ -11,6 +11,7 @@ import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.HoldState;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SpendDetails;
@@ -134,14 +135,17 @@ final class LedgerAnswers {
         applyCoins(open, details);
         boolean isPayment = open.kind == OpenSpend.Kind.PAYMENT;
         boolean isDecided = details.status().certificate() != null || state.isFullyConsumed(open.spend);
+        HoldState holdState = HoldState.findState(open.spend, details);
         if (isDecided) {
-            store.history.appendRecord(
-                    HistoryRecord.ofSpend(open, HistoryEntry.State.FAILED, store.clock.estimateTimeMillis(environment))
-                            .applyStatus(details.status()));
+            HistoryRecord record = HistoryRecord.ofSpend(
+                            open, HistoryEntry.State.FAILED, store.clock.estimateTimeMillis(environment))
+                    .applyDetails(details);
+            store.history.appendRecord(record, /* isUpdate= */ holdState != open.recordedHoldState);
+            open.recordedHoldState = holdState;
         }
         boolean isRetained =
                 isPayment && timeMillis - open.signingTime.ledgerTimeMillis() < schedule.getRetentionMillis();
-        return isDecided && !isRetained && incomingAmount == 0 && owedAmount == 0;
+        return isDecided && holdState != HoldState.OPEN && !isRetained && incomingAmount == 0 && owedAmount == 0;
     }
 
     private void applyCoins(OpenSpend open, SpendDetails details) {

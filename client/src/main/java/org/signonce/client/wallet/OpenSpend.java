@@ -1,7 +1,9 @@
 package org.signonce.client.wallet;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.HoldState;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -34,6 +36,10 @@ final class OpenSpend implements Encodable {
 
     /** Whether a refresh has found that this spend did not settle. It is not stored. */
     boolean hasFailed;
+
+    /** The state that this process has last written to the history. It is not stored. */
+    @Nullable
+    HoldState recordedHoldState;
 
     OpenSpend(Spend spend, Kind kind, SigningTime signingTime) {
         this.spend = spend;

@@ -7,6 +7,7 @@ import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.Challenge;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payee;
@@ -132,6 +133,10 @@ public final class WalletAgent {
     }
 
     /** Moves everything that can move now to {@code recipient}. */
+    public Challenge.Response signChallenge(Challenge challenge) {
+        return challenge.sign(state.networkId, context.key());
+    }
+
     public CompletableFuture<Sweep> sweep(PublicKey recipient) {
         return Futures.run(() -> new Sweeper(context, refresher, maintenance, transfers).sweep(recipient));
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.api.ledger.SpendDetails;
 
 /** Lists a wallet's history from its tracked spends and its {@link HistoryLog}. */
 record WalletHistory(WalletContext context) {
@@ -42,11 +42,11 @@ record WalletHistory(WalletContext context) {
         List<Spend> spends = records.stream()
                 .flatMap(record -> Stream.ofNullable(record.spend()))
                 .toList();
-        return Futures.<List<SpendStatus>>call(callback -> context.ledger().getSpendStatuses(spends, callback))
-                .thenApply(statuses -> {
-                    Iterator<SpendStatus> iterator = statuses.iterator();
+        return Futures.<List<SpendDetails>>call(callback -> context.ledger().getSpendDetails(spends, callback))
+                .thenApply(details -> {
+                    Iterator<SpendDetails> iterator = details.iterator();
                     return records.stream()
-                            .map(record -> record.spend() == null ? record : record.applyStatus(iterator.next()))
+                            .map(record -> record.spend() == null ? record : record.applyDetails(iterator.next()))
                             .toList();
                 });
     }

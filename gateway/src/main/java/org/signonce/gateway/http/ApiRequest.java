@@ -18,6 +18,12 @@ record ApiRequest(
         return Parameters.parseBody(body.get(), names);
     }
 
+    /** Treats an empty body as an empty object. */
+    Parameters parseOptionalBody(List<String> names) {
+        byte[] bytes = body.get();
+        return Parameters.parseBody(bytes.length == 0 ? new byte[] {'{', '}'} : bytes, names);
+    }
+
     Parameters parseQuery(String... names) {
         return Parameters.parseQuery(uri, List.of(names));
     }

@@ -91,7 +91,8 @@ public final class HttpGatewayNode implements Node {
         var accounts = new AccountHandlers(
                 environment, notes, gateway.createLedgerClient(environment, REPORT_RETRY_TIMEOUT), limiter);
         var payouts = new PayoutHandler(environment, networkId, ledger, notes, limiter);
-        return new Router()
+        return new HoldHandlers(networkId, submissions, gateway.getCaptureService())
+                .addRoutes(new Router())
                 .addRoute(HttpMethod.POST, "/v1/payments", submissions::preparePayment)
                 .addRoute(HttpMethod.POST, "/v1/payment-batches", submissions::prepareBatch)
                 .addRoute(HttpMethod.GET, "/v1/payments", accounts::prepareList)

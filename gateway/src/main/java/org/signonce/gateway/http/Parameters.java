@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -141,6 +142,17 @@ final class Parameters {
         } catch (IllegalArgumentException | DecodeException exception) {
             throw ApiException.ofInvalidParameter(name, "is invalid: " + exception.getMessage());
         }
+    }
+
+    /** Returns an empty list if the field is absent. */
+    List<String> getOptionalStrings(String name, int maxSize) {
+        JsonNode value = fields.path(name);
+        List<String> strings = new ArrayList<>();
+        value.forEach(element -> strings.add(element.textValue()));
+        if (hasField(name) && (!value.isArray() || strings.size() > maxSize || strings.contains(null))) {
+            throw ApiException.ofInvalidParameter(name, "must be an array of at most %d strings".formatted(maxSize));
+        }
+        return strings;
     }
 
     JsonNode getArray(String name, int maxSize) {

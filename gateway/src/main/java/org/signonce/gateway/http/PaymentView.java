@@ -29,8 +29,8 @@ record PaymentView(
         @Nullable String orderReference,
         @Nullable Long height,
         @Nullable String ledgerTime,
-        @Nullable List<EventView> events) {
-
+        @Nullable List<EventView> events,
+        @Nullable HoldView hold) {
     static PaymentView ofAccepted(Spend spend, @Nullable String orderReference) {
         return new PaymentView(
                 formatId(spend),
@@ -44,7 +44,8 @@ record PaymentView(
                 orderReference,
                 null,
                 null,
-                null);
+                null,
+                HoldView.ofSpend(spend));
     }
 
     static PaymentView ofStatus(Spend spend, SettlementOutcome outcome) {
@@ -60,7 +61,8 @@ record PaymentView(
                 null,
                 null,
                 null,
-                null);
+                null,
+                HoldView.ofSpend(spend));
     }
 
     /** The height is that of the certificate, or else of the reversal. */
@@ -70,7 +72,7 @@ record PaymentView(
             SpendDetails details,
             MerchantNotes.Texts texts,
             @Nullable List<EventView> events) {
-        PaymentView view = ofStatus(spend, SettlementService.translateDetails(details));
+        PaymentView view = ofStatus(spend, SettlementService.translateDetails(spend, details));
         Decision decision = details.status().certificate() != null
                 ? details.status().certificate()
                 : details.status().reversal();
@@ -86,7 +88,8 @@ record PaymentView(
                 texts.findOrderReference(spend),
                 decision == null ? null : decision.height(),
                 decision == null ? null : SettlementReport.formatBatchTime(parameters, decision.height()),
-                events);
+                events,
+                HoldView.ofDetails(parameters, spend, details));
     }
 
     static String formatId(Spend spend) {

@@ -92,7 +92,7 @@ final class SettlementHandlers {
                                     .toList();
             sendOutcome(
                     exchange,
-                    SettlementService.translateDetails(details),
+                    SettlementService.translateDetails(spend, details),
                     _ -> PaymentView.ofDetails(routing.directory().parameters(), spend, details, texts, views));
         });
     }

@@ -101,9 +101,14 @@ final class SubmissionHandlers {
     }
 
     Consumer<Exchange> preparePayment(ApiRequest request) {
+        return preparePayment(request, HoldHandlers::requirePurchaseId);
+    }
+
+    /** @param spendCheck rejects a spend that the route does not take, with an {@link ApiException} */
+    Consumer<Exchange> preparePayment(ApiRequest request, Consumer<Spend> spendCheck) {
         int followedPercent = parseFollowedPercent(request);
         Parameters fields = request.parseBody(SINGLE_FIELDS);
-        PaymentRequest payment = parseSubmission(request.credential(), fields);
+        PaymentRequest payment = parseSubmission(request.credential(), fields, spendCheck);
         String reference =
                 fields.hasField(MerchantNotes.ORDER_REFERENCE) ? fields.getText(MerchantNotes.ORDER_REFERENCE) : null;
         return exchange -> submitPayment(exchange, followedPercent, payment, result -> {
@@ -142,11 +147,17 @@ final class SubmissionHandlers {
 
     /** An invalid item fails alone, because its bytes come from a wallet that the merchant does not control. */
     Consumer<Exchange> prepareBatch(ApiRequest request) {
+        return prepareBatch(request, HoldHandlers::requirePurchaseId);
+    }
+
+    Consumer<Exchange> prepareBatch(ApiRequest request, Consumer<Spend> spendCheck) {
         int followedPercent = parseFollowedPercent(request);
         JsonNode items = request.parseBody(List.of("payments")).getArray("payments", MAX_BATCH_SIZE);
         Object[] results = new Object[items.size()];
-        Map<Integer, PaymentRequest> undecided =
-                parseItems(items, results, item -> parseSubmission(request.credential(), new Parameters(item, FIELDS)));
+        Map<Integer, PaymentRequest> undecided = parseItems(
+                items,
+                results,
+                item -> parseSubmission(request.credential(), new Parameters(item, FIELDS), spendCheck));
         return exchange -> {
             Runnable respondIfDecided = () -> {
                 if (undecided.isEmpty()) {
@@ -173,7 +184,8 @@ final class SubmissionHandlers {
         return percent;
     }
 
-    private PaymentRequest parseSubmission(GatewayCredential credential, Parameters fields) {
+    private PaymentRequest parseSubmission(
+            GatewayCredential credential, Parameters fields, Consumer<Spend> spendCheck) {
         Payment payment = parsePayment(networkId, fields);
         var request = new PaymentRequest(
                 credential,
@@ -183,6 +195,7 @@ final class SubmissionHandlers {
                 (int) fields.getInteger("extra_votes", 0, Committee.MAX_SIZE, 0),
                 /* includeCertificate= */ false);
         requireNamedTap(payment, fields);
+        spendCheck.accept(payment.spend());
         return request;
     }
 

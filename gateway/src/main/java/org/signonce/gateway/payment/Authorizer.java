@@ -1,5 +1,6 @@
 package org.signonce.gateway.payment;
 
+import java.util.function.BooleanSupplier;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
@@ -13,7 +14,11 @@ import org.signonce.protocol.crypto.PublicKey;
 public final class Authorizer {
     private final TokenAuthority tokens;
 
-    public Authorizer(TokenAuthority tokens) {
+    private final BooleanSupplier supportsHolds;
+
+    /** @param supportsHolds whether the ledger and all gateways of the acquirer know holds. An earlier ledger books one as a purchase */
+    public Authorizer(TokenAuthority tokens, BooleanSupplier supportsHolds) {
+        this.supportsHolds = supportsHolds;
         this.tokens = tokens;
     }
 
@@ -27,6 +32,17 @@ public final class Authorizer {
 
     /** Allows the terminal that the spend's payment ID names, and that terminal's merchant. */
     public Validation checkPayee(GatewayCredential credential, Spend spend) {
+        Validation merchant = checkMerchant(credential, spend);
+        return merchant instanceof Validation.Refused
+                ? merchant
+                : Validation.require(
+                        credential.isMerchantWide()
+                                || credential.terminalId() == spend.paymentId().terminalId(),
+                        RefusalCode.WRONG_PAYMENT_ID);
+    }
+
+    /** Allows the merchant that the spend pays, and each of its terminals. */
+    public Validation checkMerchant(GatewayCredential credential, Spend spend) {
         if (!canAuthenticate()) {
             return Validation.ofRefusal(RefusalCode.UNAVAILABLE);
         }
@@ -37,18 +53,15 @@ public final class Authorizer {
             case Payee.Account(PublicKey account) -> account.equals(credential.merchant());
             case Payee.NewLock _ -> false;
         };
-        if (!isMerchantPaid) {
-            return Validation.ofRefusal(RefusalCode.WRONG_PAYEE);
-        }
-        return Validation.require(
-                credential.isMerchantWide()
-                        || credential.terminalId() == spend.paymentId().terminalId(),
-                RefusalCode.WRONG_PAYMENT_ID);
+        return Validation.require(isMerchantPaid, RefusalCode.WRONG_PAYEE);
     }
 
     /** Checks the payee and the amount. Only a spend that no merchant must reverse may come without a credential. */
     public Validation checkPayment(PaymentRequest request) {
         Spend spend = request.payment().spend();
+        if (spend.isHold() && !supportsHolds.getAsBoolean()) {
+            return Validation.ofRefusal(RefusalCode.UNAVAILABLE);
+        }
         GatewayCredential credential = request.credential();
         Validation payee = credential == null
                 ? Validation.require(!spend.isMerchantPayment(), RefusalCode.UNAUTHENTICATED)

@@ -4,9 +4,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.CertificateEffect;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.HoldState;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.runtime.rpc.CallResult;
@@ -31,6 +33,12 @@ public final class LedgerOutcomes {
             case LIMIT_EXCEEDED -> SettlementOutcome.ofRefusal(RefusalCode.REFUND_LIMIT_EXCEEDED);
             case INSUFFICIENT_FUNDS -> SettlementOutcome.ofRefusal(RefusalCode.INSUFFICIENT_FUNDS);
             case REFUND_ID_REUSED -> SettlementOutcome.ofRefusal(RefusalCode.REFUND_ID_REUSED);
+            case ALREADY_EXPIRED -> SettlementOutcome.ofState(SettlementOutcome.State.EXPIRED);
+            case HOLD_CAPTURED -> SettlementOutcome.ofRefusal(RefusalCode.HOLD_CAPTURED);
+            case HOLD_CANCELED -> SettlementOutcome.ofRefusal(RefusalCode.HOLD_CANCELED);
+            case HOLD_EXPIRED -> SettlementOutcome.ofRefusal(RefusalCode.HOLD_EXPIRED);
+            case NOT_HELD -> SettlementOutcome.ofRefusal(RefusalCode.NOT_HELD);
+            case CAPTURE_ID_REUSED -> SettlementOutcome.ofRefusal(RefusalCode.CAPTURE_ID_REUSED);
             case UNKNOWN_LOCK -> SettlementOutcome.ofRefusal(RefusalCode.UNKNOWN_LOCK);
             case UNKNOWN_COMMITTEE -> SettlementOutcome.ofRefusal(RefusalCode.UNKNOWN_COMMITTEE);
             case LOCK_MISMATCH -> SettlementOutcome.ofRefusal(RefusalCode.LOCK_MISMATCH);
@@ -71,6 +79,18 @@ public final class LedgerOutcomes {
                 details.getPaidAmount(),
                 refunds.receivedAmount() + refunds.inTransitAmount(),
                 refunds.owedAmount());
+    }
+
+    /** Like {@link #fromDetails(SpendDetails)}, with the state of a hold that is not reversed. */
+    public static SettlementOutcome fromDetails(Spend spend, SpendDetails details) {
+        SettlementOutcome outcome = fromDetails(details);
+        return switch (outcome.isReversed() ? null : HoldState.findState(spend, details)) {
+            case null -> outcome;
+            case OPEN -> outcome.withState(SettlementOutcome.State.HELD);
+            case CAPTURED -> outcome.withState(SettlementOutcome.State.CAPTURED);
+            case CANCELED -> outcome.withState(SettlementOutcome.State.CANCELED);
+            case EXPIRED -> outcome.withState(SettlementOutcome.State.EXPIRED);
+        };
     }
 
     /** Returns whether {@code outcome}, a result of {@link #fromDecision}, orders the payee to pay back. */

@@ -99,6 +99,12 @@ public final class CertificateSubmitter implements Outbox.Processor {
                     IRREVERSIBLE,
                     BOND_FROZEN,
                     INVALID_EVIDENCE,
+                    ALREADY_EXPIRED,
+                    HOLD_CAPTURED,
+                    HOLD_CANCELED,
+                    HOLD_EXPIRED,
+                    NOT_HELD,
+                    CAPTURE_ID_REUSED,
                     REFUND_ID_REUSED -> false;
         };
     }

@@ -182,8 +182,8 @@ public final class SettlementService {
         return !(authorizer.checkPayee(credential, spend) instanceof Validation.Refused);
     }
 
-    public static SettlementOutcome translateDetails(SpendDetails details) {
-        return LedgerOutcomes.fromDetails(details);
+    public static SettlementOutcome translateDetails(Spend spend, SpendDetails details) {
+        return LedgerOutcomes.fromDetails(spend, details);
     }
 
     /** Returns whether this gateway can reverse and refund the payments to {@code account}. */
@@ -269,9 +269,10 @@ public final class SettlementService {
     }
 
     private void fetchStatuses(List<Spend> spends, Consumer<List<SettlementOutcome>> callback) {
+        Iterator<Spend> remaining = spends.iterator();
         ledger.getSpendDetails(
                 spends,
-                result -> callback.accept(
-                        LedgerOutcomes.translateResult(result, spends.size(), LedgerOutcomes::fromDetails)));
+                result -> callback.accept(LedgerOutcomes.translateResult(
+                        result, spends.size(), details -> translateDetails(remaining.next(), details))));
     }
 }

@@ -122,6 +122,10 @@ public final class BatchParticipant {
             partition.execute(new Command.RunReclaims());
             return false;
         }
+        if (partition.getState().hasDueHolds()) {
+            partition.prefetchAndExecute(new Command.ExpireHolds());
+            return false;
+        }
         Rules rules = partition.getState().getRules();
         if (rules.getFirstHeight(2) != 0 && !windows.equals(rules.findWindows())) {
             partition.execute(windows);

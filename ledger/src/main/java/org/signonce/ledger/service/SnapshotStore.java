@@ -120,7 +120,7 @@ final class SnapshotStore {
         lastSaveMillis = environment.getMonotonicMillis();
         ByteWriter firstChunk = new ByteWriter().write(head).write(genesis.layoutHash());
         ArrayDeque<long[]> chunks = new ArrayDeque<>();
-        for (LongTable table : state.getTables()) {
+        for (LongTable table : state.listSavedTables()) {
             List<long[]> frozen = table.freezeChunks();
             firstChunk.writeVarint(frozen.size());
             chunks.addAll(frozen);

@@ -153,6 +153,7 @@ public final class SubmissionService {
             boolean isVersion2Scheduled = isVersion2Scheduled();
             return bytes -> verifier.verifyOperations(bytes, isVersion2Scheduled);
         });
+        serve(LedgerMethods.SUBMIT_CAPTURES, () -> new CaptureVerifier(partition.getSetup())::verifyCaptures);
         serve(LedgerMethods.SUBMIT_EVIDENCE, () -> verifier::verifyEvidence);
         serve(LedgerMethods.SUBMIT_RELEASES, () -> {
             Map<Integer, Committee> committeesById =

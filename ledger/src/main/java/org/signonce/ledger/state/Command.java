@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.Capture;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;
@@ -52,6 +53,8 @@ public sealed interface Command extends Encodable {
             case VoidOversizedSpend.TAG -> new VoidOversizedSpend(Spend.readFrom(reader));
             case RecordReturns.TAG -> new RecordReturns(SnapshotParts.readAll(reader, Spend::readFrom));
             case UnlistSpends.TAG -> new UnlistSpends(SnapshotParts.readAll(reader, Hash::readFrom));
+            case CaptureHolds.TAG -> new CaptureHolds(PublicKey.readFrom(reader), Capture.LIST_CODEC.read(reader));
+            case ExpireHolds.TAG -> new ExpireHolds();
             case RunReclaims.TAG -> new RunReclaims();
             case CloseBatch.TAG -> new CloseBatch(reader.readVarint(), reader.readVarint());
             case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
@@ -250,6 +253,26 @@ public sealed interface Command extends Encodable {
         }
     }
 
+    /** Captures of this partition that {@code signer} has signed. */
+    record CaptureHolds(PublicKey signer, List<Capture> captures) implements Command {
+        private static final int TAG = 44;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(signer).writeList(captures);
+        }
+    }
+
+    /** Expires a bounded number of the holds that are due in the open batch, which is about to close. */
+    record ExpireHolds() implements Control {
+        private static final int TAG = 52;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG);
+        }
+    }
+
     /** Evidence that has been verified. */
     record RecordEvidence(Evidence evidence) implements Command {
         private static final int TAG = 4;
@@ -270,7 +293,7 @@ public sealed interface Command extends Encodable {
         }
     }
 
-    /** Ends the operations of batch {@code height} and opens the next batch. No reclaim may be due. */
+    /** Ends the operations of batch {@code height} and opens the next batch. No reclaim or expiry may be due. */
     record CloseBatch(long height, long claimWindowMillis) implements Control {
         private static final int TAG = 6;
 

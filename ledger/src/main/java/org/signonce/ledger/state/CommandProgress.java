@@ -8,7 +8,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.crypto.NetworkId;
 
 /**
- * The progress of one command. Its certificates, operations or releases are its items, and any other command is one item. An item
+ * The progress of one command. Its certificates, operations, captures or releases are its items, and any other command is one item. An item
  * makes all its lookups before its first change, so missing history interrupts a command only between two items.
  */
 public final class CommandProgress {
@@ -31,6 +31,7 @@ public final class CommandProgress {
             case Command.SettleCertificates settlement -> settlement.spends().size();
             case Command.RunOperations run -> run.operations().size();
             case Command.ReleaseCoins release -> release.releases().size();
+            case Command.CaptureHolds order -> order.captures().size();
             case Command.RecordEvidence _,
                     Command.HoldFunds _,
                     Command.RunHeldRefund _,
@@ -55,6 +56,8 @@ public final class CommandProgress {
                 new Command.RunOperations(run.operations().subList(0, appliedCount));
             case Command.ReleaseCoins release ->
                 new Command.ReleaseCoins(release.releases().subList(0, appliedCount));
+            case Command.CaptureHolds order ->
+                new Command.CaptureHolds(order.signer(), order.captures().subList(0, appliedCount));
             case Command.RecordEvidence _,
                     Command.HoldFunds _,
                     Command.RunHeldRefund _,

@@ -5,6 +5,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.HoldState;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteWriter;
@@ -19,6 +20,7 @@ final class Entries {
     static final int REFUND_TAG = 7;
     static final int CLAIM_PAYMENT_TAG = 10;
     static final int REFUND_ADVANCE_TAG = 18;
+    static final int HOLD_CLOSURE_TAG = 20;
 
     private Entries() {}
 
@@ -128,6 +130,13 @@ final class Entries {
         Encodable movement = encodeMovement(
                 REFUND_ADVANCE_TAG, request.spendId(), request.payer(), request.owner(), request.amount());
         return writer -> writer.write(movement).writeVarint(committeeId);
+    }
+
+    static Encodable encodeHoldClosure(HoldState state, long capturedAmount, Spend spend) {
+        return writer -> writer.writeByte(HOLD_CLOSURE_TAG)
+                .writeVarint(state.getId())
+                .writeVarint(capturedAmount)
+                .write(spend);
     }
 
     private static Encodable encodeMovement(int tag, Hash id, PublicKey source, PublicKey target, long amount) {

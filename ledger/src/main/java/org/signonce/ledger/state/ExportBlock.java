@@ -25,6 +25,13 @@ public record ExportBlock(int entryBytes, long logPosition, byte[] data) impleme
     /** No command has this position. Such a block has no entries, and its data lists the {@link ReleasedTaps} that have an event. */
     static final long RETURNED_TAPS = 1;
 
+    /** Stands in {@code data} for a settled certificate that has opened a hold. No outcome has this ID. */
+    static final byte HELD_OUTCOME_ID = 20;
+
+    static Outcome decodeOutcome(byte outcomeId) {
+        return outcomeId == HELD_OUTCOME_ID ? Outcome.SETTLED : Outcome.fromId(outcomeId);
+    }
+
     static ExportBlock readFrom(ByteReader reader) {
         return new ExportBlock(
                 SnapshotParts.readInt(reader), reader.readVarint(), reader.readBytes("data", Integer.MAX_VALUE));
@@ -46,7 +53,7 @@ public record ExportBlock(int entryBytes, long logPosition, byte[] data) impleme
                 for (int index = 0; index < data.length; index++) {
                     if (data[index] != 0) {
                         Spend spend = command.spends().get(index).spend();
-                        Outcome outcome = Outcome.fromId(data[index]);
+                        Outcome outcome = decodeOutcome(data[index]);
                         Entries.writeFramed(
                                 output, scratch, Entries.encodeSpend(outcome, command.voters()[index], spend));
                     }

@@ -55,6 +55,7 @@ public final class PartitionState {
     private final OperationRunner operationRunner;
     private final Reversals reversals;
     private final Releases releases;
+    private final Holds holds;
     private final FinalRefusals refusals;
     private final PolicyPublisher policy;
     private final RulesMigration migration;
@@ -67,15 +68,16 @@ public final class PartitionState {
         this.parameters = setup.routing().directory().parameters();
         this.history = history;
         data = PartitionData.create(setup, history);
-        settlement = new Settlement(parameters.networkId(), data, history::readCommand);
-        reversals = new Reversals(parameters.networkId(), data);
+        holds = new Holds(setup, data, history);
+        settlement = new Settlement(parameters.networkId(), data, holds, history::readCommand);
+        reversals = new Reversals(parameters.networkId(), data, holds);
         releases = new Releases(data);
         refusals = new FinalRefusals(parameters, data, reversals);
         policy = new PolicyPublisher(data);
         migration = new RulesMigration(parameters.networkId(), data, history);
         operationRunner = new OperationRunner(setup.routing(), data, reversals, policy);
-        prefetcher = new Prefetcher(parameters.networkId(), history, data, reversals, releases);
-        view = new PartitionView(setup, data, settlement, reversals, this::getCreditedHeight);
+        prefetcher = new Prefetcher(parameters.networkId(), history, data, reversals, releases, holds);
+        view = new PartitionView(setup, data, settlement, reversals, holds, this::getCreditedHeight);
     }
 
     public HistoryIndex getHistoryIndex() {
@@ -144,6 +146,9 @@ public final class PartitionState {
         if (command instanceof Command.RunOperations(List<SignedOperation> operations)) {
             return operations.stream().anyMatch(signed -> awaitsRules(signed.operation()));
         }
+        if (command instanceof Command.CaptureHolds) {
+            return !data.batch().isVersion5();
+        }
         if (command instanceof Command.SettleCertificates certificates) {
             return certificates.isCompact() && !data.batch().isVersion5();
         }
@@ -179,6 +184,10 @@ public final class PartitionState {
     /** Returns the nonce of an operation that has run, or null if an earlier release stored its decision. */
     public @Nullable Long findOperationNonce(Hash operationId) {
         return operationRunner.findNonce(operationId);
+    }
+
+    public boolean hasDueHolds() {
+        return holds.hasDueHolds();
     }
 
     public boolean hasDueReclaims() {
@@ -253,6 +262,8 @@ public final class PartitionState {
                 data.evidenceFeed().publish(evidence);
             case Command.ReleaseCoins release ->
                 data.batch().decide(releases.applyRelease(release.releases().get(index), run.logPosition, index));
+            case Command.CaptureHolds order ->
+                holds.captureHold(order.signer(), order.captures().get(index));
             case Command.VoidOversizedSpend(Spend spend) -> reversals.voidOversizedSpend(spend);
             case Command.HoldFunds hold -> data.accounts().holdFunds(hold);
             case Command.RunHeldRefund(SignedOperation signed, long releaseHeight) ->
@@ -266,7 +277,14 @@ public final class PartitionState {
 
     /** Returns the large tables, which a snapshot stores apart from what {@link #save} writes. */
     public List<LongTable> getTables() {
-        return data.getTables();
+        List<LongTable> tables = data.getTables();
+        tables.add(holds.getTable());
+        return tables;
+    }
+
+    /** Until version 5 is scheduled, a snapshot omits the table of holds, which release 0.4.0 cannot read. */
+    public List<LongTable> listSavedTables() {
+        return data.rules().getFirstHeight(5) == 0 ? data.getTables() : getTables();
     }
 
     /** Requires that the last command was {@code CloseBatch}, after which no running hash is partly fed. */
@@ -282,6 +300,7 @@ public final class PartitionState {
             writer.write(new Command.ScheduleRules(5, data.rules().getFirstHeight(5)));
             data.voidedSpends().save(writer);
             data.bonds().saveEndedClaims(writer);
+            holds.save(writer);
         }
     }
 
@@ -306,6 +325,7 @@ public final class PartitionState {
             data.rules().scheduleVersion((Command.ScheduleRules) Command.CODEC.read(reader));
             data.voidedSpends().restore(reader);
             data.bonds().restoreEndedClaims(reader);
+            holds.restore(reader);
         }
     }
 
@@ -317,6 +337,7 @@ public final class PartitionState {
             case Command.RecordReturns(List<Spend> taps) -> getReleasedTaps().recordReturns(taps);
             case Command.UnlistSpends(List<Hash> spendIds) -> spendIds.forEach(data.voidedSpends()::removeSpend);
             case Command.RunReclaims _ -> data.reclaims().runStep();
+            case Command.ExpireHolds _ -> holds.expireHolds();
             case Command.CloseBatch close -> closeBatch(close);
             case Command.ApplyCredits page -> applyCredits(page, logPosition);
             case Command.AdvanceLocks advance -> advanceLocks(advance);
@@ -341,13 +362,16 @@ public final class PartitionState {
     private void closeBatch(Command.CloseBatch close) {
         if (close.height() != data.batch().getHeight()
                 || close.height() != data.archive().getSealedHeight() + 1
-                || hasDueReclaims()) {
-            throw new IllegalStateException("cannot close height=%d: openHeight=%d, sealedHeight=%d, hasDueReclaims=%b"
-                    .formatted(
-                            close.height(),
-                            data.batch().getHeight(),
-                            data.archive().getSealedHeight(),
-                            hasDueReclaims()));
+                || hasDueReclaims()
+                || hasDueHolds()) {
+            throw new IllegalStateException(
+                    "cannot close height=%d: openHeight=%d, sealedHeight=%d, hasDueReclaims=%b, hasDueHolds=%b"
+                            .formatted(
+                                    close.height(),
+                                    data.batch().getHeight(),
+                                    data.archive().getSealedHeight(),
+                                    hasDueReclaims(),
+                                    hasDueHolds()));
         }
         if (close.height() == data.rules().getFirstHeight(2)) {
             migration.migrateState();
@@ -360,7 +384,7 @@ public final class PartitionState {
         // The constructor of Totals checks that value is conserved.
         Totals totals = new Totals(
                 operationRunner.getIssuedTotal(),
-                data.accounts().getBalanceTotal() + data.returns().getBalanceTotal(),
+                data.accounts().getBalanceTotal() + data.returns().getBalanceTotal() + holds.getHeldTotal(),
                 data.locks().getUnspentTotal() - data.certifiedLocks().getAdvancedAmount(close.height()),
                 data.bonds().getTotal(),
                 data.batch().getNetSent());

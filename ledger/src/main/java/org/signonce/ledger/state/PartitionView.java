@@ -2,6 +2,7 @@ package org.signonce.ledger.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ public final class PartitionView {
     private final LockQueries lockQueries;
     private final Settlement settlement;
     private final Reversals reversals;
+    private final Holds holds;
     private final LongSupplier creditedHeight;
 
     PartitionView(
@@ -50,7 +52,9 @@ public final class PartitionView {
             PartitionData data,
             Settlement settlement,
             Reversals reversals,
+            Holds holds,
             LongSupplier creditedHeight) {
+        this.holds = holds;
         this.reversals = reversals;
         this.creditedHeight = creditedHeight;
         this.data = data;
@@ -90,6 +94,10 @@ public final class PartitionView {
 
     public int countVoidedSpends() {
         return data.voidedSpends().listEntries().size();
+    }
+
+    public int countOpenHolds() {
+        return holds.getOpenCount();
     }
 
     public long getLiveLockCount() {
@@ -224,6 +232,9 @@ public final class PartitionView {
                 firstLock == null ? new SpendAnnotation() : data.spends().getAnnotation(spend, firstLock);
         Decision certificate =
                 firstLock == null ? null : data.spends().findCertificateDecision(spend, firstLock, annotation);
+        if (holds.isHeld(spend, certificate)) {
+            return describeHold(spend, certificate, annotation);
+        }
         long paidAmount = annotation.getPaidAmount(spend, certificate);
         long returnedAmount = switch (CertificateEffect.of(certificate)) {
             case RETURNED -> spend.amount();
@@ -309,6 +320,29 @@ public final class PartitionView {
 
     public boolean isOverlapped(OverlapMethods.VotedRange range) {
         return data.spends().isOverlapped(range);
+    }
+
+    /** {@link HoldState#findState} derives the state from the result. A wallet of release 0.4.0 shows the returned part as refunded. */
+    private SpendDetails describeHold(Spend spend, @Nullable Decision certificate, SpendAnnotation annotation) {
+        HoldRecord hold = Objects.requireNonNull(holds.findRecord(spend));
+        long returnedAmount = hold.getReturnedAmount(spend);
+        return new SpendDetails(
+                new SpendStatus(
+                        certificate,
+                        annotation.reversal,
+                        returnedAmount + annotation.orderedRefundAmount - annotation.owedRefundAmount,
+                        data.archive().getConfirmedHeight()),
+                hold.capturedAmount(),
+                0,
+                0,
+                /* isPriorityClaim= */ false,
+                returnedAmount,
+                describeRefunds(annotation),
+                switch (hold.state()) {
+                    case OPEN, EXPIRED -> hold.height();
+                    case CAPTURED -> reversals.getWindowEndHeight(spend, hold.toPaymentDecision());
+                    case CANCELED -> 0;
+                });
     }
 
     /** Until the first batch of rules version 2 is sealed, the debts are unknown, so nothing counts as received. */

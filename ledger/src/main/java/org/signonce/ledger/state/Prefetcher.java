@@ -43,8 +43,16 @@ final class Prefetcher {
     private final HistoryIndex index;
     private final Reversals reversals;
     private final Releases releases;
+    private final Holds holds;
 
-    Prefetcher(NetworkId networkId, HistoryFile history, PartitionData data, Reversals reversals, Releases releases) {
+    Prefetcher(
+            NetworkId networkId,
+            HistoryFile history,
+            PartitionData data,
+            Reversals reversals,
+            Releases releases,
+            Holds holds) {
+        this.holds = holds;
         this.networkId = networkId;
         this.history = history;
         this.data = data;
@@ -61,6 +69,8 @@ final class Prefetcher {
                 new Bundle(certificates, loadedItems).prefetchCertificates();
             case Command.RunOperations(List<SignedOperation> operations) -> prefetchOperations(operations, loadedItems);
             case Command.ReleaseCoins release -> DataNotLoaded.forEach(release.releases(), releases::prefetchRelease);
+            case Command.CaptureHolds order -> DataNotLoaded.forEach(order.captures(), holds::prefetchCapture);
+            case Command.ExpireHolds _ -> holds.readDueSpends();
             case Command.VoidOversizedSpend(Spend spend) -> spends.findAnnotation(spend.id());
             case Command.RunHeldRefund held -> prefetchOperation(held.refund());
             case Command.RecordEvidence(Evidence evidence) ->
@@ -131,6 +141,7 @@ final class Prefetcher {
             spends.getAnnotation(spend, inputLocks.getFirst());
             spends.findCertificateDecision(spend, inputLocks.getFirst(), new SpendAnnotation());
         }
+        holds.findRecord(spend);
     }
 
     private void prefetchEvidence(PublicKey operator, Hash firstSpendId, Hash secondSpendId) {

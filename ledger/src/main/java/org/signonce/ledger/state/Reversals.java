@@ -35,6 +35,7 @@ final class Reversals {
     private final SpendRecords spends;
     private final Claims claims;
     private final ReturnBalances returns;
+    private final Holds holds;
     private final HistoryIndex historyIndex;
     private final Acquirers acquirers;
     private final OpenBatch batch;
@@ -43,7 +44,8 @@ final class Reversals {
     private final ReleasedTaps releasedTaps;
     private final VoidedSpends voidedSpends;
 
-    Reversals(NetworkId networkId, PartitionData data) {
+    Reversals(NetworkId networkId, PartitionData data, Holds holds) {
+        this.holds = holds;
         this.networkId = networkId;
         spends = data.spends();
         claims = data.claims();
@@ -83,6 +85,17 @@ final class Reversals {
             return batch.decide(Outcome.UNAUTHORIZED);
         }
         long paidAmount = annotation.getPaidAmount(spend, certificate);
+        HoldRecord hold = holds.findRecord(spend);
+        if (hold != null && hold.capturedAmount() == 0) {
+            if (hold.isOpen()) {
+                holds.cancelHold(spend);
+            }
+            // VOIDED would tell the gateway that the coins still need a certificate.
+            return recordReversal(spend, annotation, Outcome.REFUND_DUE, 0);
+        } else if (hold != null) {
+            certificate = hold.toPaymentDecision();
+            paidAmount = hold.capturedAmount();
+        }
         long refundAmount = paidAmount - annotation.orderedRefundAmount;
         if (certificate != null && refundAmount > 0 && canAdvance(spend, certificate, annotation)) {
             annotation.orderedRefundAmount += refundAmount;
@@ -164,8 +177,12 @@ final class Reversals {
         SpendAnnotation annotation = spends.getAnnotation(spend, inputLocks.getFirst());
         Decision certificate = spends.findCertificateDecision(spend, inputLocks.getFirst(), annotation);
         long paidAmount = annotation.getPaidAmount(spend, certificate);
-        if (certificate == null || paidAmount == 0) {
+        HoldRecord hold = holds.findRecord(spend);
+        if (certificate == null || paidAmount == 0 || (hold != null && hold.isOpen())) {
             return Outcome.NOT_SETTLED;
+        } else if (hold != null) {
+            certificate = hold.toPaymentDecision();
+            paidAmount = hold.capturedAmount();
         }
         List<Hash> refundKeys = listRefundNonces(signed.nonce()).stream()
                 .map(nonce -> computeRefundKey(spend, nonce))

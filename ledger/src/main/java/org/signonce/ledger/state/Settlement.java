@@ -33,6 +33,7 @@ final class Settlement {
     private final Claims claims;
     private final CertifiedLocks certifiedLocks;
     private final ReturnBalances returns;
+    private final Holds holds;
     private final VoidedSpends voidedSpends;
     private final RegistryReplica registry;
     private final EvidenceFeed evidenceFeed;
@@ -41,7 +42,8 @@ final class Settlement {
     private final LruCache<List<Certificate>> bundlesByPosition = new LruCache<>(CACHED_BUNDLE_COUNT);
     private long certificateCount;
 
-    Settlement(NetworkId networkId, PartitionData data, LongFunction<byte[]> commandReader) {
+    Settlement(NetworkId networkId, PartitionData data, Holds holds, LongFunction<byte[]> commandReader) {
+        this.holds = holds;
         this.networkId = networkId;
         this.spends = data.spends();
         this.claims = data.claims();
@@ -143,7 +145,9 @@ final class Settlement {
         if (decision.outcome() == Outcome.RETURNED || decision.outcome() == Outcome.CLAIM_VOIDED) {
             voidedSpends.removeSpend(arrival.getSpend().id());
         }
-        outcomeIds[arrival.index()] = (byte) decision.outcome().getId();
+        outcomeIds[arrival.index()] = holds.isHeld(arrival.getSpend(), decision)
+                ? ExportBlock.HELD_OUTCOME_ID
+                : (byte) decision.outcome().getId();
         batch.addEntry(Entries.encodeSpend(decision.outcome(), arrival.getVoters(), arrival.getSpend()));
     }
 
@@ -164,6 +168,10 @@ final class Settlement {
                     spend.committeeId(),
                     AccountMovement.of(AccountMovement.Kind.RETURNED_SPEND, spend.amount(), spend.id()));
             return Outcome.RETURNED;
+        }
+        if (spend.isHold() && batch.isVersion5()) {
+            holds.openHold(spend);
+            return Outcome.SETTLED;
         }
         return switch (spend.payee()) {
             case Payee.Account(PublicKey account) -> {

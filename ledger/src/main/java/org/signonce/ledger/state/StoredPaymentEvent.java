@@ -8,6 +8,7 @@ import org.signonce.ledger.store.HistorySource;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.HoldState;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.codec.ByteReader;
@@ -66,6 +67,9 @@ public record StoredPaymentEvent(
         Hash operationId = null;
         if (tag == Entries.REFUND_TAG) {
             operationId = Hash.readFrom(entry);
+        } else if (tag == Entries.HOLD_CLOSURE_TAG) {
+            events.add(readHoldClosure(entry, location.getPosition(events.size())));
+            return;
         } else if (tag == Entries.REVERSAL_TAG) {
             Outcome.readFrom(entry);
         } else {
@@ -87,6 +91,21 @@ public record StoredPaymentEvent(
         events.add(new StoredPaymentEvent(event, operationId, false));
     }
 
+    private static StoredPaymentEvent readHoldClosure(ByteReader entry, PaymentEvent.Position position) {
+        PaymentEvent.Kind kind = switch (HoldState.readFrom(entry)) {
+            case OPEN ->
+                throw new IllegalStateException("the closure at position=%s has the state OPEN".formatted(position));
+            case CAPTURED -> PaymentEvent.Kind.CAPTURED;
+            case CANCELED -> PaymentEvent.Kind.CANCELED;
+            case EXPIRED -> PaymentEvent.Kind.EXPIRED;
+        };
+        long capturedAmount = entry.readVarint();
+        Spend spend = Spend.readFrom(entry);
+        long amount = capturedAmount > 0 ? capturedAmount : spend.amount();
+        return new StoredPaymentEvent(
+                new PaymentEvent(position, kind, amount, MemberSet.EMPTY, null, false, spend), null, false);
+    }
+
     private static void addCertificates(
             Command.SettleCertificates command,
             byte[] outcomeIds,
@@ -95,7 +114,9 @@ public record StoredPaymentEvent(
         for (int index = 0; index < outcomeIds.length; index++) {
             if (outcomeIds[index] != 0) {
                 Spend spend = command.spends().get(index).spend();
-                PaymentEvent.Kind kind = getKind(Outcome.fromId(outcomeIds[index]));
+                PaymentEvent.Kind kind = outcomeIds[index] == ExportBlock.HELD_OUTCOME_ID
+                        ? PaymentEvent.Kind.HELD
+                        : getKind(Outcome.fromId(outcomeIds[index]));
                 var event = new PaymentEvent(
                         location.getPosition(index), kind, spend.amount(), command.voters()[index], null, false, spend);
                 events.add(new StoredPaymentEvent(event, null, command.isFromAcquirer()));

@@ -13,6 +13,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
+import org.signonce.protocol.api.gateway.CaptureRequest;
 import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.GatewayWeight;
@@ -151,6 +152,14 @@ public final class GatewayClient {
             Duration timeout,
             OutcomeCallback<SettlementOutcome> callback) {
         callSettlementMethod(gateway, GatewayMethods.REFUND_PAYMENTS, requests, timeout, callback);
+    }
+
+    public void captureHolds(
+            Endpoint gateway,
+            List<CaptureRequest> requests,
+            Duration timeout,
+            OutcomeCallback<SettlementOutcome> callback) {
+        callSettlementMethod(gateway, GatewayMethods.CAPTURE_HOLDS, requests, timeout, callback);
     }
 
     public void getPaymentStatus(

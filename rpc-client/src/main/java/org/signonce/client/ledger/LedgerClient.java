@@ -204,6 +204,15 @@ public final class LedgerClient {
                 .start(environment, certificate -> routing.getSpendPartition(certificate.spend()));
     }
 
+    /** Submits an encoded {@link Endorsement} of captures whose holds all belong to {@code partition}. */
+    public void submitCaptures(int partition, byte[] submission, Consumer<CallResult<List<Decision>>> callback) {
+        submit(
+                partition,
+                LedgerMethods.SUBMIT_CAPTURES,
+                submission,
+                result -> callback.accept(result.map(Receipt::decisions)));
+    }
+
     /** Submits any number of releases. */
     public void submitReleases(List<CoinRelease> releases, Consumer<CallResult<List<Decision>>> callback) {
         new PartitionedCall<CoinRelease, Decision>(

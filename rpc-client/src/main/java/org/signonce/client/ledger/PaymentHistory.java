@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.api.ledger.TransferQuery;
 
 /** The events of one spend, oldest first. There is at least one. */
 public record PaymentHistory(List<PaymentEvent> events) {
@@ -35,10 +36,8 @@ public record PaymentHistory(List<PaymentEvent> events) {
         return events.stream().anyMatch(event -> event.kind() == PaymentEvent.Kind.REVERSED);
     }
 
-    /** Returns whether a certificate has credited the payee or become its claim, whatever was paid back later. */
+    /** Returns whether a certificate has credited the payee, or become its claim or hold, whatever was paid back later. */
     public boolean isCredited() {
-        return events.stream()
-                .anyMatch(event ->
-                        event.kind() == PaymentEvent.Kind.RECEIVED || event.kind() == PaymentEvent.Kind.CLAIMED);
+        return events.stream().anyMatch(event -> TransferQuery.KINDS.contains(event.kind()));
     }
 }

@@ -69,11 +69,14 @@ final class IncomingFunds {
 
     /** Expects the whole amount of {@code payment}, whose reversal or refund is requested now. */
     Expectation expectReturn(int ownerRank, Payment payment) {
+        return expectReturn(ownerRank, payment, payment.spend().amount());
+    }
+
+    Expectation expectReturn(int ownerRank, Payment payment, long amount) {
         if (!isRespending(ownerRank)) {
             return Expectation.NONE;
         }
-        var arrival =
-                new FundsArrival(payment.spend().amount(), shared.recorder().getElapsedNanos());
+        var arrival = new FundsArrival(amount, shared.recorder().getElapsedNanos());
         FundsWatch watch = getWatch(ownerRank, payment.locks().getFirst().lock().terms());
         watch.expectReturn(arrival);
         return createExpectation(watch, arrival);
@@ -90,7 +93,7 @@ final class IncomingFunds {
         };
     }
 
-    private boolean isRespending(int rank) {
+    boolean isRespending(int rank) {
         return traffic.isRespending(shared.wallets().getKeyHash(rank));
     }
 

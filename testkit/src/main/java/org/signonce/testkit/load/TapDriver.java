@@ -61,6 +61,7 @@ final class TapDriver implements TerminalListener {
     private final TerminalPool terminals;
     private final TerminalHost transferHost;
     private final RefundDriver refunds;
+    private final HoldDriver holds;
     private final ForgeryDriver forgeries;
     private final Int2LongOpenHashMap paymentSizeCounts = new Int2LongOpenHashMap();
     private final ByteWriter sizeWriter = new ByteWriter();
@@ -85,6 +86,7 @@ final class TapDriver implements TerminalListener {
         this.terminals = poolFactory.apply(this);
         this.transferHost = terminals.getSharedHost().getHost();
         this.refunds = new RefundDriver(environment, context, transferHost, state.history());
+        this.holds = new HoldDriver(environment, context, state, terminals);
         this.forgeries = new ForgeryDriver(environment, context, state);
     }
 
@@ -97,6 +99,7 @@ final class TapDriver implements TerminalListener {
         return openAttemptCount
                 + terminals.countPendingReversals()
                 + refunds.countUnfinished()
+                + holds.countUnfinished()
                 + state.incoming().countUnfinished();
     }
 
@@ -236,7 +239,9 @@ final class TapDriver implements TerminalListener {
         if (result.reversing()) {
             state.incoming().expectReturn(purchase.walletRank(), payment);
         }
-        if (result.isAccepted()
+        if (result.isAccepted() && payment.spend().isHold()) {
+            holds.scheduleCapture(purchase, payment);
+        } else if (result.isAccepted()
                 && state.shoppers().drawBoolean(traffic.refunds().ratio())) {
             refunds.scheduleRefund(
                     terminals.getMerchantIndex(purchase.terminalIndex()),

@@ -21,11 +21,13 @@ import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.TapThrottle;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TapStages;
+import org.signonce.protocol.Capture;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.SpendText;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
@@ -58,6 +60,7 @@ final class HttpTerminal implements SeparateTerminal {
     private final SharedLog log;
     private final List<HttpConnectionPool> pools;
     private final boolean ignoresAdvice;
+    private final int holdSeconds;
     private final boolean followsAdmitPercent;
     private final ArrayDeque<Submission> reversals = new ArrayDeque<>(2);
     private final Backoff reversalBackoff;
@@ -79,6 +82,7 @@ final class HttpTerminal implements SeparateTerminal {
         this.avoidanceEndMillis = new long[pools.size()];
         Arrays.fill(avoidanceEndMillis, Long.MIN_VALUE);
         this.ignoresAdvice = ignoresAdvice;
+        this.holdSeconds = context.traffic().holds().durationSeconds();
         this.followsAdmitPercent = !ignoresAdvice && context.traffic().terminalThrottle();
         this.throttle = new TapThrottle(environment);
         this.reversalBackoff = createBackoff();
@@ -93,13 +97,30 @@ final class HttpTerminal implements SeparateTerminal {
     public Runnable submitTap(
             long amount, Function<Invoice, Payment> wallet, Duration timeout, BiConsumer<Payment, TapResult> callback) {
         PaymentId paymentId = PaymentId.createRandom(credential.terminalId(), environment.getRandom());
-        var invoice = new Invoice(credential.merchant(), amount, paymentId);
+        var invoice = new Invoice(
+                credential.merchant(), amount, holdSeconds == 0 ? paymentId : paymentId.toHoldId(holdSeconds));
         var submission = new Submission(invoice, wallet.apply(invoice), timeout, callback);
         log.append(submission.paymentBytes, submission::start);
         return submission::abort;
     }
 
-    /** The load generator sends only payments and reversals over HTTP. */
+    @Override
+    public void captureHold(Capture capture, Consumer<@Nullable RefusalCode> callback) {
+        post(
+                "/v1/holds/" + SpendText.formatSpend(capture.getHold()) + "/capture",
+                "{\"capture_id\":\"" + capture.captureId() + "\",\"amount\":" + capture.amount() + "}",
+                REVERSAL_TIMEOUT,
+                response -> callback.accept(
+                        switch (response.status()) {
+                            case 200 -> null;
+                            case 0 -> RefusalCode.UNAVAILABLE;
+                            default ->
+                                REFUSALS_BY_NAME.getOrDefault(
+                                        parseError(response).path("code").asText(), RefusalCode.UNAVAILABLE);
+                        }));
+    }
+
+    /** The load generator sends only payments, captures and reversals over HTTP. */
     @Override
     public void queryStatus(Spend spend, Runnable onAnswered) {}
 
@@ -301,7 +322,7 @@ final class HttpTerminal implements SeparateTerminal {
             silentGatewayIndex = gatewayIndex;
             post(
                     gatewayIndex,
-                    "/v1/payments",
+                    holdSeconds == 0 ? "/v1/payments" : "/v1/holds",
                     formatBody(",\"amount\":" + invoice.amount() + ",\"timeout_millis\":" + timeoutMillis),
                     RESPONSE_MARGIN.plusMillis(timeoutMillis),
                     response -> {

@@ -1,16 +1,22 @@
 package org.signonce.testkit.terminal;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
+import org.signonce.protocol.Capture;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 
@@ -31,6 +37,7 @@ final class SdkTerminal implements SeparateTerminal {
     private final GatewayCredential credential;
     private final TerminalStorage storage;
     private final IdentityHashMap<Payment, UndecidedTap> undecidedTaps = new IdentityHashMap<>(2);
+    private final List<Consumer<@Nullable RefusalCode>> openCaptures = new ArrayList<>(0);
     private TerminalEnvironment environment;
     private HostedTerminal terminal;
 
@@ -68,6 +75,19 @@ final class SdkTerminal implements SeparateTerminal {
     }
 
     @Override
+    public void captureHold(Capture capture, Consumer<@Nullable RefusalCode> callback) {
+        if (environment.isStopped()) {
+            callback.accept(RefusalCode.UNAVAILABLE);
+            return;
+        }
+        openCaptures.add(callback);
+        terminal.captureHold(capture, refusal -> {
+            openCaptures.remove(callback);
+            callback.accept(refusal);
+        });
+    }
+
+    @Override
     public void queryStatus(Spend spend, Runnable onAnswered) {
         terminal.queryStatus(spend, onAnswered);
     }
@@ -101,6 +121,8 @@ final class SdkTerminal implements SeparateTerminal {
         undecidedTaps.forEach((payment, tap) ->
                 tap.callback.accept(payment, new TapResult(TapResult.Status.ABORTED, null, tap.isSent)));
         undecidedTaps.clear();
+        openCaptures.forEach(callback -> callback.accept(RefusalCode.UNAVAILABLE));
+        openCaptures.clear();
         context.environment()
                 .schedule(Duration.ofMillis(context.traffic().terminals().restartDelayMillis()), () -> {
                     openHost();
@@ -116,7 +138,8 @@ final class SdkTerminal implements SeparateTerminal {
                 TerminalConfig.DEFAULT.withThrottle(context.traffic().terminalThrottle()),
                 (_, _) -> credential,
                 HostedTerminal.createObserver(this::handleSent, context.listener()));
-        terminal = new HostedTerminal(host, credential);
+        terminal =
+                new HostedTerminal(host, credential, context.traffic().holds().durationSeconds());
     }
 
     private void handleSent(GatewayCredential sender, Payment payment) {

@@ -46,7 +46,9 @@ public final class SharedTerminalPool implements TerminalPool {
         if (terminal == null) {
             long terminalId = threadId * TERMINALS_PER_MERCHANT + index % TERMINALS_PER_MERCHANT;
             terminal = new HostedTerminal(
-                    sharedHost.getHost(), merchants.issueTerminalCredential(getMerchantIndex(index), terminalId));
+                    sharedHost.getHost(),
+                    merchants.issueTerminalCredential(getMerchantIndex(index), terminalId),
+                    traffic.holds().durationSeconds());
             terminals[index] = terminal;
         }
         return terminal;

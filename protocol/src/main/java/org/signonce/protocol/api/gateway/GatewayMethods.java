@@ -75,6 +75,17 @@ public final class GatewayMethods {
             createBatchCodec(RefundRequest::readFrom),
             SETTLEMENT_OUTCOMES);
 
+    /**
+     * Captures or cancels holds. The state is {@code CAPTURED} or {@code CANCELED}, or {@code EXPIRED} for the cancellation of an expired
+     * hold. Repeat each request while its outcome is retryable.
+     */
+    public static final Method<List<CaptureRequest>, List<SettlementOutcome>> CAPTURE_HOLDS = new Method<>(
+            428,
+            "gateway.capture_holds",
+            Access.PUBLIC,
+            createBatchCodec(CaptureRequest::readFrom),
+            SETTLEMENT_OUTCOMES);
+
     public static final Method<List<StatusRequest>, List<SettlementOutcome>> GET_PAYMENT_STATUS = new Method<>(
             407,
             "gateway.get_payment_status_v2",

@@ -6,6 +6,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
+import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.codec.Encodable;
 
 /**
@@ -27,6 +28,11 @@ public record PaymentRequest(
         implements Encodable {
     public static final int MAX_TIMEOUT_MILLIS = 60_000;
 
+    private static final int CERTIFICATE_FLAG = 1;
+
+    /** Shows that the terminal means a hold. One of release 0.4.0 can draw the ID of a hold by chance, and a gateway of it refuses the flag. */
+    private static final int HOLD_FLAG = 2;
+
     public PaymentRequest {
         Arguments.requirePositive("expectedAmount", expectedAmount);
         Arguments.requireInRange("timeoutMillis", timeoutMillis, 1, MAX_TIMEOUT_MILLIS);
@@ -45,13 +51,22 @@ public record PaymentRequest(
     }
 
     public static PaymentRequest readFrom(ByteReader reader) {
+        GatewayCredential credential = reader.readOptional(GatewayCredential::readFrom);
+        Payment payment = Payment.readFrom(reader);
+        long expectedAmount = reader.readVarint();
+        int timeoutMillis = reader.readBoundedInt("timeoutMillis", MAX_TIMEOUT_MILLIS);
+        int extraVotes = reader.readBoundedInt("extraVotes", Committee.MAX_SIZE);
+        int flags = reader.readByte();
+        if ((flags & ~CERTIFICATE_FLAG) != getHoldFlag(payment)) {
+            throw new DecodeException("flags=%d do not fit paymentId=%s"
+                    .formatted(flags, payment.spend().paymentId()));
+        }
         return new PaymentRequest(
-                reader.readOptional(GatewayCredential::readFrom),
-                Payment.readFrom(reader),
-                reader.readVarint(),
-                reader.readBoundedInt("timeoutMillis", MAX_TIMEOUT_MILLIS),
-                reader.readBoundedInt("extraVotes", Committee.MAX_SIZE),
-                reader.readBoolean());
+                credential, payment, expectedAmount, timeoutMillis, extraVotes, (flags & CERTIFICATE_FLAG) != 0);
+    }
+
+    private static int getHoldFlag(Payment payment) {
+        return payment.spend().isHold() ? HOLD_FLAG : 0;
     }
 
     public PaymentRequest withTimeoutMillis(int newTimeoutMillis) {
@@ -70,6 +85,6 @@ public record PaymentRequest(
                 .writeVarint(expectedAmount)
                 .writeVarint(timeoutMillis)
                 .writeVarint(extraVotes)
-                .writeBoolean(includeCertificate);
+                .writeByte((includeCertificate ? CERTIFICATE_FLAG : 0) | getHoldFlag(payment));
     }
 }

@@ -36,7 +36,15 @@ public record SettlementOutcome(
         /** Answers a refund: the owner has the amount or is certain to get it. */
         REFUNDED,
         /** Answers a refund: the ledger has recorded it as the payee's debt, which is not known to be funded. */
-        REFUND_OWED
+        REFUND_OWED,
+        /** An open hold. The payee has received nothing yet. */
+        HELD,
+        /** A hold of which the payee has received {@code paidAmount}, and the owner the rest. */
+        CAPTURED,
+        /** A hold that the payee has returned whole. */
+        CANCELED,
+        /** A hold that the ledger has returned whole. */
+        EXPIRED
     }
 
     public SettlementOutcome {

@@ -17,7 +17,7 @@ import org.signonce.protocol.crypto.PublicKey;
  *
  * @param amount positive, or 0 for a claim that the locks paid nothing of; {@code kind} gives the direction
  * @param reference the ID of the spend, operation or lock that caused it
- * @param spend present exactly for a {@code PAYMENT} and a {@code CLAIMED_PAYMENT}
+ * @param spend present exactly for a {@code PAYMENT}, a {@code CLAIMED_PAYMENT} and a {@code CAPTURE}
  */
 public record AccountMovement(
         Kind kind, long amount, Hash reference, @Nullable Spend spend) {
@@ -37,7 +37,9 @@ public record AccountMovement(
         BOND_POSTED(false),
         BOND_RELEASED(true),
         /** A payment that overlaps settled coins. The amount is what its locks paid; the rest is a claim. */
-        CLAIMED_PAYMENT(true);
+        CLAIMED_PAYMENT(true),
+        /** The captured part of a hold. */
+        CAPTURE(true);
 
         private static final List<Kind> BY_ID = List.of(values());
 
@@ -48,7 +50,7 @@ public record AccountMovement(
         }
 
         private boolean hasSpend() {
-            return this == PAYMENT || this == CLAIMED_PAYMENT;
+            return this == PAYMENT || this == CLAIMED_PAYMENT || this == CAPTURE;
         }
     }
 
@@ -83,7 +85,9 @@ public record AccountMovement(
                 reader.readList("input count", Spend.MAX_INPUTS, Input::readFrom),
                 new Payee.Account(account),
                 PaymentId.readFrom(reader));
-        return kind == Kind.PAYMENT ? ofPayment(spend) : ofClaimedPayment(spend, reader.readVarint());
+        return kind == Kind.PAYMENT
+                ? ofPayment(spend)
+                : new AccountMovement(kind, reader.readVarint(), spend.id(), spend);
     }
 
     /** Returns the change of the account's balance. */
@@ -98,7 +102,7 @@ public record AccountMovement(
         } else {
             writer.write(spend.owner()).writeVarint(spend.committeeId());
             writer.writeList(spend.inputs()).write(spend.paymentId());
-            if (kind == Kind.CLAIMED_PAYMENT) {
+            if (kind != Kind.PAYMENT) {
                 writer.writeVarint(amount);
             }
         }

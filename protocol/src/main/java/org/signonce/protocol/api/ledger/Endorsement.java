@@ -1,5 +1,7 @@
 package org.signonce.protocol.api.ledger;
 
+import java.util.List;
+import org.signonce.protocol.Capture;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -10,15 +12,21 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.Signature;
 import org.signonce.protocol.crypto.SigningKey;
 
-/** A certificate bundle or a merchant's key, for which the acquirer with {@code reversalKey} vouches. */
+/** A certificate bundle, a list of captures or a merchant's key, for which the acquirer with {@code reversalKey} vouches. */
 @SuppressWarnings("ArrayRecordComponent") // The subject is never modified or compared.
 public record Endorsement(PublicKey reversalKey, Signature signature, byte[] subject) implements Encodable {
     public static final Domain BUNDLE_DOMAIN = new Domain("ledger/endorsed-bundle");
     public static final Domain MERCHANT_DOMAIN = new Domain("ledger/approved-merchant");
+    public static final Domain CAPTURE_DOMAIN = new Domain("ledger/captures");
     public static final Codec<Endorsement> CODEC = Codec.of(Endorsement::readFrom);
 
     public static Endorsement sign(NetworkId networkId, Domain domain, byte[] subject, SigningKey reversalKey) {
         return new Endorsement(reversalKey.getPublicKey(), reversalKey.sign(networkId.hash(domain, subject)), subject);
+    }
+
+    /** @param signerKey the key of the holds' payee, or its reversal key */
+    public static Endorsement signCaptures(NetworkId networkId, List<Capture> captures, SigningKey signerKey) {
+        return sign(networkId, CAPTURE_DOMAIN, Capture.LIST_CODEC.encode(captures), signerKey);
     }
 
     public static Endorsement readFrom(ByteReader reader) {

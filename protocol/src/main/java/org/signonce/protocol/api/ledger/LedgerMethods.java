@@ -55,6 +55,9 @@ public final class LedgerMethods {
     public static final Method<byte[], Receipt> SUBMIT_OPERATIONS =
             define(301, "submit_operations", SUBMISSION, RECEIPT);
 
+    /** Takes an encoded {@link Endorsement} of a {@link org.signonce.protocol.Capture#LIST_CODEC list of captures}. */
+    public static final Method<byte[], Receipt> SUBMIT_CAPTURES = define(308, "submit_captures", SUBMISSION, RECEIPT);
+
     /** Takes one encoded {@link Evidence}. */
     public static final Method<byte[], Receipt> SUBMIT_EVIDENCE = define(302, "submit_evidence", SUBMISSION, RECEIPT);
 

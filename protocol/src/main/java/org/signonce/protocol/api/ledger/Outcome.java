@@ -29,6 +29,8 @@ public enum Outcome implements Encodable {
 
     /** A release left some coins of its range, perhaps all, in their lock. */
     PARTLY_APPLIED(9),
+    /** A cancellation found that the hold had expired, and canceled any open increments. */
+    ALREADY_EXPIRED(12),
 
     /** A lock was reclaimed before the certificate arrived. */
     LOCK_RECLAIMED(32),
@@ -50,9 +52,9 @@ public enum Outcome implements Encodable {
     INVALID_TERMS(42),
     ALREADY_REGISTERED(43),
     UNKNOWN_OPERATOR(44),
-    /** A refund exceeds what remains of the payment, or an issue exceeds the money supply limit. */
+    /** A refund exceeds what remains of the payment, a capture exceeds its hold, or an issue exceeds the money supply limit. */
     LIMIT_EXCEEDED(45),
-    /** A refund names a spend that has not credited its payee. */
+    /** A refund names a spend that has not credited its payee, or a capture names one without a certificate. */
     NOT_SETTLED(46),
     /** A reversal or refund names a spend to a new lock. */
     IRREVERSIBLE(47),
@@ -60,7 +62,16 @@ public enum Outcome implements Encodable {
     BOND_FROZEN(48),
     INVALID_EVIDENCE(49),
     /** An earlier refund of the spend has the same nonce and another amount. */
-    REFUND_ID_REUSED(50);
+    REFUND_ID_REUSED(50),
+    /** The hold has a capture with another ID. */
+    HOLD_CAPTURED(52),
+    /** The hold is canceled or reversed. */
+    HOLD_CANCELED(60),
+    HOLD_EXPIRED(68),
+    /** The certificate of the hold became a claim, or settled before rules version 5. */
+    NOT_HELD(76),
+    /** The hold has a capture with the same ID and another amount. */
+    CAPTURE_ID_REUSED(84);
 
     private static final int FIRST_REFUSAL_ID = 32;
     private static final List<Outcome> VALUES = List.of(values());
@@ -133,6 +144,12 @@ public enum Outcome implements Encodable {
                     IRREVERSIBLE,
                     BOND_FROZEN,
                     INVALID_EVIDENCE,
+                    ALREADY_EXPIRED,
+                    HOLD_CAPTURED,
+                    HOLD_CANCELED,
+                    HOLD_EXPIRED,
+                    NOT_HELD,
+                    CAPTURE_ID_REUSED,
                     REFUND_ID_REUSED -> CertificateEffect.NONE;
         };
     }

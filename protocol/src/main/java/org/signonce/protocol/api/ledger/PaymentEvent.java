@@ -10,9 +10,9 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 
 /**
- * A batch entry that concerns one spend: its certificate, its reversal or a refund.
+ * A batch entry that concerns one spend: its certificate, its reversal, a refund or the end of its hold.
  *
- * @param amount what a reversal or refund pays back, and otherwise the spend's amount
+ * @param amount what a reversal or refund pays back or a capture pays, and otherwise the spend's amount
  * @param voters empty unless the entry is a certificate
  * @param refundNonce identifies a refund among those of its spend; null if the ledger has not stored it
  * @param isAdvanced whether a repayment went to the owner's return balance, and so debited the payee in the same batch
@@ -35,7 +35,12 @@ public record PaymentEvent(
         /** The certificate of a reversed spend returned the coins to the owner. */
         RETURNED,
         REVERSED,
-        REFUNDED;
+        REFUNDED,
+        /** The certificate opened a hold. */
+        HELD,
+        CAPTURED,
+        CANCELED,
+        EXPIRED;
 
         private static final List<Kind> BY_ID = List.of(values());
 
@@ -94,7 +99,7 @@ public record PaymentEvent(
     }
 
     public static PaymentEvent readFrom(ByteReader reader) {
-        return new PaymentEvent(
+        var event = new PaymentEvent(
                 Position.readFrom(reader),
                 Kind.readFrom(reader),
                 reader.readVarint(),
@@ -102,10 +107,39 @@ public record PaymentEvent(
                 reader.readOptional(ByteReader::readLong),
                 reader.readBoolean(),
                 Spend.readFrom(reader));
+        return event.spend.isHold() ? event.fromWireForm() : event;
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
+        toWireForm().writeFields(writer);
+    }
+
+    /**
+     * Any owner can put a hold into a merchant's events, and a reader of release 0.4.0 fails on an unknown kind. So the events of a hold
+     * are sent as the earlier kinds that move the same money, with a combination of fields that those never have.
+     */
+    private PaymentEvent toWireForm() {
+        return switch (kind) {
+            case HELD -> new PaymentEvent(position, Kind.RECEIVED, 0, voters, null, false, spend);
+            case CAPTURED -> new PaymentEvent(position, Kind.RECEIVED, amount, voters, null, false, spend);
+            case CANCELED -> new PaymentEvent(position, Kind.RETURNED, 0, voters, null, false, spend);
+            case EXPIRED -> new PaymentEvent(position, Kind.RETURNED, 0, voters, null, true, spend);
+            case RECEIVED, CLAIMED, RETURNED, REVERSED, REFUNDED -> this;
+        };
+    }
+
+    private PaymentEvent fromWireForm() {
+        if (amount == 0 && (kind == Kind.RECEIVED || kind == Kind.RETURNED)) {
+            Kind holdKind = kind == Kind.RECEIVED ? Kind.HELD : isAdvanced ? Kind.EXPIRED : Kind.CANCELED;
+            return new PaymentEvent(position, holdKind, spend.amount(), voters, null, false, spend);
+        }
+        return kind == Kind.RECEIVED && voters.isEmpty()
+                ? new PaymentEvent(position, Kind.CAPTURED, amount, voters, null, false, spend)
+                : this;
+    }
+
+    private void writeFields(ByteWriter writer) {
         writer.write(position).write(kind).writeVarint(amount).write(voters).writeBoolean(refundNonce != null);
         if (refundNonce != null) {
             writer.writeLong(refundNonce);

@@ -11,8 +11,8 @@ import org.signonce.protocol.codec.Encodable;
  * @param bondPaidAmount what the payee has received from bonds, if the spend is a claim
  * @param outstandingAmount the part of a claim that is neither paid nor cancelled by a reversal
  * @param isPriorityClaim whether the spend is a claim that bonds pay first
- * @param returnedAmount what the certificate of a voided spend has moved from the locks to the owner's account
- * @param reservedUntilHeight the last batch of the reversal window, or 0 if the payment was never reserved
+ * @param returnedAmount what the certificate of a voided spend has moved from the locks to the owner's account, or what a closed hold has returned
+ * @param reservedUntilHeight the last batch of the reversal window, or 0 if the payment was never reserved. For an open or expired hold, the batch of its expiry
  */
 public record SpendDetails(
         SpendStatus status,

@@ -10,7 +10,7 @@ import org.signonce.protocol.codec.Encodable;
  *
  * @param certificate the decision on its certificate, or null if none has taken effect
  * @param reversal {@code VOIDED} or {@code REFUND_DUE}, or null if it is not reversed
- * @param refundedAmount the sum that refunds and the reversal have paid back or funded; it excludes the payee's debt
+ * @param refundedAmount the sum that refunds and the reversal have paid back or funded; it excludes the payee's debt, and includes what a closed hold has returned
  * @param confirmedHeight the newest confirmed batch at the time of the answer
  */
 public record SpendStatus(

@@ -8,8 +8,9 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /** Asks one partition for the oldest paid spends of {@code owner}, taps included, from {@code start} on. */
 public record TransferQuery(PublicKey owner, PaymentEvent.Position start) implements Encodable {
-    /** The kinds of the certificates that pay their payee. */
-    public static final List<PaymentEvent.Kind> KINDS = List.of(PaymentEvent.Kind.RECEIVED, PaymentEvent.Kind.CLAIMED);
+    /** The kinds of the certificates that pay their payee or open a hold. */
+    public static final List<PaymentEvent.Kind> KINDS =
+            List.of(PaymentEvent.Kind.RECEIVED, PaymentEvent.Kind.CLAIMED, PaymentEvent.Kind.HELD);
 
     public static TransferQuery readFrom(ByteReader reader) {
         return new TransferQuery(PublicKey.readFrom(reader), PaymentEvent.Position.readFrom(reader));
