@@ -9,6 +9,7 @@ import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -18,6 +19,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.client.Invoice;
 import org.signonce.client.Ledger;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.WalletConfig;
@@ -141,7 +143,17 @@ class PrivacySystemTest {
         CLUSTER.getLedger().awaitConfirmed(payment.spend(), TIMEOUT);
         Object submission = HttpApiClient.createSubmission(payment);
         Object reversal = HttpApiClient.createReversal(payment, payment.spend().paymentId());
-        Map<String, Object> bodiesByPath = Map.of(
+        Payment hold = CLUSTER.createFundedWallet(100)
+                .pay(new Invoice(
+                        merchant.key.getPublicKey(),
+                        100,
+                        HttpMerchant.issuePaymentId().toHoldId(3_600)));
+        Object holdSubmission = HttpApiClient.createSubmission(hold);
+        String holdId = merchant.call("/v1/holds", holdSubmission)
+                .requireSuccess()
+                .get("id")
+                .asText();
+        Map<String, Object> bodiesByPath = new HashMap<>(Map.of(
                 "/v1/payments", submission,
                 "/v1/payment-batches", Map.of("payments", List.of(submission)),
                 "/v1/reversals", reversal,
@@ -149,7 +161,16 @@ class PrivacySystemTest {
                 "/v1/payments/{id}/refunds", Map.of("refund_id", "a", "amount", 1),
                 "/v1/order-references",
                         Map.of("payment_id", payment.spend().paymentId().toString(), "order_reference", "foreign"),
-                "/v1/payouts", BackOfficeTest.signPayout(CLUSTER, merchant.key, "a", competitor.key.getPublicKey(), 5));
+                "/v1/payouts",
+                        BackOfficeTest.signPayout(CLUSTER, merchant.key, "a", competitor.key.getPublicKey(), 5)));
+        bodiesByPath.putAll(Map.of(
+                "/v1/holds", holdSubmission,
+                "/v1/hold-batches", Map.of("payments", List.of(holdSubmission)),
+                "/v1/holds/{id}/increments", holdSubmission,
+                "/v1/holds/{id}/capture", Map.of("capture_id", "a", "amount", 1),
+                "/v1/holds/{id}/cancel", Map.of(),
+                "/v1/capture-batches",
+                        Map.of("captures", List.of(Map.of("id", holdId, "capture_id", "a", "amount", 1)))));
         var document = new OpenApiDocument();
         assertThat(bodiesByPath).containsOnlyKeys(document.listPaths("post"));
         String forgedKey = new GatewayCredential(
@@ -158,7 +179,8 @@ class PrivacySystemTest {
 
         for (String method : List.of("get", "post")) {
             for (String template : document.listPaths(method)) {
-                String path = template.replace("/v1/payments/{id}", paymentPath);
+                String path = template.replace("/v1/payments/{id}", paymentPath)
+                        .replace("/v1/holds/{id}", "/v1/holds/" + holdId);
                 Object body = method.equals("post") ? bodiesByPath.get(template) : null;
                 merchant.api
                         .sendRequest(0, forgedKey, path, body)
@@ -169,6 +191,7 @@ class PrivacySystemTest {
                             .as(template)
                             .doesNotContain(
                                     payment.id().toString(),
+                                    hold.id().toString(),
                                     merchant.key.getPublicKey().toString());
                 }
             }

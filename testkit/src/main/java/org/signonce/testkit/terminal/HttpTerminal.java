@@ -107,6 +107,7 @@ final class HttpTerminal implements SeparateTerminal {
     @Override
     public void captureHold(Capture capture, Consumer<@Nullable RefusalCode> callback) {
         post(
+                selectGatewayIndex(NO_GATEWAY),
                 "/v1/holds/" + SpendText.formatSpend(capture.getHold()) + "/capture",
                 "{\"capture_id\":\"" + capture.captureId() + "\",\"amount\":" + capture.amount() + "}",
                 REVERSAL_TIMEOUT,
