@@ -33,7 +33,8 @@ final class HoldChecker {
     }
 
     void addClosure(SpendEvents history, HoldClosure closure, EntryPosition position) {
-        if (closurePositions.put(history.spend.id(), position) != null) {
+        EntryPosition other = closurePositions.get(history.spend.id());
+        if (other != null) {
             findings.addViolation(
                     Check.HOLD_CLOSED_TWICE,
                     "hold %s closed in batches %d and %d",
@@ -41,8 +42,12 @@ final class HoldChecker {
                     history.holdClosureHeight,
                     position.height());
         }
-        history.holdClosure = closure;
-        history.holdClosureHeight = position.height();
+        // Records arrive in any order, and the further checks concern the first closure.
+        if (other == null || position.isBefore(other)) {
+            closurePositions.put(history.spend.id(), position);
+            history.holdClosure = closure;
+            history.holdClosureHeight = position.height();
+        }
     }
 
     void checkHolds(Collection<SpendEvents> spends) {

@@ -116,7 +116,15 @@ final class TestHistory {
     }
 
     TestSpend createSpendToPayee(TestLock lock, long offset, long amount, byte[] payee) {
-        byte[] paymentId = encodeFields(7, TestEncoder.encodeLong(random.nextLong()), new byte[8]);
+        return createSpendWithNonce(lock, offset, amount, payee, random.nextLong());
+    }
+
+    TestSpend createHold(TestLock lock, long offset, long amount, long seconds) {
+        return createSpendWithNonce(lock, offset, amount, encodeFields(1, merchant), 0x401d401d40L << 24 | seconds);
+    }
+
+    private TestSpend createSpendWithNonce(TestLock lock, long offset, long amount, byte[] payee, long nonceHigh) {
+        byte[] paymentId = encodeFields(7, TestEncoder.encodeLong(nonceHigh), new byte[8]);
         byte[] bytes = encodeFields(1, lock.owner(), 0, 1, lock.id(), offset, amount, payee, paymentId);
         return new TestSpend(
                 lock.owner(), SpendFields.read(ByteBuffer.wrap(bytes), hasher).id(), amount, bytes);

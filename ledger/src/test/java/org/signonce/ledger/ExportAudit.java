@@ -53,6 +53,7 @@ final class ExportAudit {
     private final long lastHeight;
     private long issuedTotal;
     private long bondTotal;
+    private long heldTotal;
 
     /** Audits every batch up to the newest one. */
     ExportAudit(SimulatedLedger ledger) {
@@ -106,7 +107,7 @@ final class ExportAudit {
         assertThat(sumTotals(batch, Totals::issued)).isEqualTo(issuedTotal);
         assertThat(sumTotals(batch, Totals::bonds)).isEqualTo(bondTotal);
         assertThat(sumTotals(batch, Totals::accounts))
-                .isEqualTo(sumNonNegative(balances) + sumNonNegative(returnBalances));
+                .isEqualTo(sumNonNegative(balances) + sumNonNegative(returnBalances) + heldTotal);
         assertThat(sumTotals(batch, Totals::locks)).isEqualTo(sumNonNegative(unspentByLock));
         assertThat(sumTotals(batch, Totals::netSent)).isZero();
         return batch.header().header().computeHash(networkId);
@@ -147,6 +148,14 @@ final class ExportAudit {
                 bondTotal += amount;
             }
             case 13 -> applyPartialPayment(entry);
+            case 20 -> {
+                entry.readVarint();
+                long capturedAmount = entry.readVarint();
+                Spend spend = entry.readFully(Spend::readFrom);
+                heldTotal -= spend.amount();
+                returnBalances.computeIfPresent(
+                        spend.owner(), (_, balance) -> balance + spend.amount() - capturedAmount);
+            }
             case 24 -> applyRelease(entry);
             case 32, 40 -> balances.merge(PublicKey.readFrom(entry), entry.readVarint(), Long::sum);
             case 17 -> {
@@ -208,6 +217,7 @@ final class ExportAudit {
         assertThat(certificateDecisions.put(spend.id(), new Decision(outcome, height)))
                 .isNull();
         spendsById.put(spend.id(), spend);
+        heldTotal += outcome == Outcome.SETTLED && spend.isHold() ? spend.amount() : 0;
         if (outcome == Outcome.RETURNED) {
             returnBalances.computeIfPresent(spend.owner(), (_, balance) -> balance + spend.amount());
         }

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.MovementReader;
+import org.signonce.protocol.Capture;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
@@ -38,6 +39,7 @@ import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LockOrder;
@@ -364,6 +366,26 @@ final class SimulatedLedger {
 
     SignedSpend createSpend(OwnedLock lock, long offset, long amount, SigningKey payeeKey) {
         return createSpend(lock.ownerKey(), new Payee.Account(payeeKey.getPublicKey()), lock.range(offset, amount));
+    }
+
+    SignedSpend createHold(OwnedLock lock, long offset, long amount, SigningKey payeeKey, int seconds) {
+        return new Spend(
+                        keys.networkId,
+                        lock.owner(),
+                        0,
+                        List.of(lock.range(offset, amount)),
+                        new Payee.Account(payeeKey.getPublicKey()),
+                        PaymentId.createRandom(1, keys.random).toHoldId(seconds))
+                .sign(lock.ownerKey());
+    }
+
+    /** Submits {@code captures} to the partition of the first. */
+    List<Decision> submitCaptures(List<Capture> captures, SigningKey signerKey) {
+        int partition =
+                client.getRouting().getSpendPartition(captures.getFirst().getHold());
+        byte[] submission =
+                Endorsement.signCaptures(keys.networkId, captures, signerKey).encode();
+        return call(callback -> client.submitCaptures(partition, submission, callback));
     }
 
     /** Certifies {@code spend} with the votes of the given members, or of the first quorum if there are none. */

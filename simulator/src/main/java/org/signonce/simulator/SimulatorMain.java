@@ -13,6 +13,8 @@ public final class SimulatorMain {
     private static final Map<String, LongFunction<Map<String, Long>>> SCENARIOS = new TreeMap<>(Map.of(
             "guarantor",
             GuarantorScenario::runSeed,
+            "holds",
+            NetworkSimulation::runHoldSeed,
             "network",
             NetworkSimulation::runSeed,
             "wide",

@@ -199,6 +199,8 @@ class PrivacySystemTest {
 
         assertThat(HttpMerchant.summarizePayment(merchant.get(paymentPath))).containsExactly("confirmed", 280, 0, 0);
         assertThat(merchant.get(paymentPath).toString()).doesNotContain("foreign");
+        assertThat(merchant.get("/v1/payments/" + holdId).get("status").asText())
+                .isEqualTo("held");
         assertThat(merchant.get("/v1/settlement").get("balance").asLong()).isEqualTo(300);
         assertThat(competitor.get("/v1/settlement").get("balance").asLong()).isZero();
     }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
 import org.signonce.client.terminal.Tap;
@@ -25,6 +26,9 @@ final class Checkout implements PointOfSale, TerminalObserver {
     private static final Duration TAP_TIMEOUT = Duration.ofMillis(300);
 
     private record Instance(Environment environment, TerminalHost host) {}
+
+    /** Gives the duration of each hold, or 0 for a purchase. */
+    LongSupplier holdSeconds = () -> 0;
 
     private final Map<Hash, Sale> sales = new LinkedHashMap<>();
     private final Testbed testbed;
@@ -69,7 +73,10 @@ final class Checkout implements PointOfSale, TerminalObserver {
         Instance current = instance;
         if (current != null) {
             current.environment().execute(() -> {
-                Tap tap = current.host().beginTap(terminalCredential, amount);
+                long seconds = holdSeconds.getAsLong();
+                Tap tap = seconds == 0
+                        ? current.host().beginTap(terminalCredential, amount)
+                        : current.host().beginHold(terminalCredential, amount, Duration.ofSeconds(seconds));
                 payer.accept(
                         tap.getInvoice(),
                         payment -> current.environment().execute(() -> submitPayment(current, tap, payment)));

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
@@ -37,6 +38,7 @@ public final class NetworkSimulation {
     private final Cheater cheater;
     private final AcquirerAdmin acquirer;
     private final Audit audit;
+    private @Nullable Hotel hotel;
 
     private NetworkSimulation(Testbed testbed) {
         this.testbed = testbed;
@@ -76,6 +78,11 @@ public final class NetworkSimulation {
         return runScenario(seed, NetworkScenario::drawWide, _ -> {});
     }
 
+    /** Like {@link #runSeed}, with a further merchant whose taps are holds. */
+    public static Map<String, Long> runHoldSeed(long seed) {
+        return runModified(seed, testbed -> testbed.hasHotel = true);
+    }
+
     /** Like {@link #runSeed}, but first lets {@code modification} add observers or defects. */
     public static Map<String, Long> runModified(long seed, Consumer<Testbed> modification) {
         return runScenario(seed, NetworkScenario::draw, modification);
@@ -97,6 +104,9 @@ public final class NetworkSimulation {
     }
 
     private void runPhases() {
+        if (testbed.hasHotel) {
+            hotel = new Hotel(testbed, votes, merchants.size(), returns::addFailedTap);
+        }
         servers.start();
         fundAccounts();
         long firstFundedHeight = receipts.getSealedHeight();
@@ -114,7 +124,10 @@ public final class NetworkSimulation {
             new RestartCheck(testbed, cheaterWallet, directTerminals.getFirst()).offerPaymentsToRestartedGateway();
             awaitIdleTerminals();
         }
-        audit.checkFunds(merchants, shoppers, cheaterWallet);
+        if (hotel != null) {
+            hotel.checkHolds(blockingLedger);
+        }
+        audit.checkFunds(listAllMerchants(), shoppers, cheaterWallet);
         audit.checkBatches(firstFundedHeight);
         new PolicyCheck(testbed, blockingLedger).closeCommittees();
         testbed.counters.add("events", testbed.simulation.getEventCount());
@@ -124,7 +137,7 @@ public final class NetworkSimulation {
 
     private void fundAccounts() {
         blockingLedger.submitOperation(acquirer.createRegistration(), testbed.issuerKey);
-        for (Merchant merchant : merchants) {
+        for (Merchant merchant : listAllMerchants()) {
             blockingLedger.submitOperation(new Operation.RegisterReversalKey(getReversalKey()), merchant.key);
         }
         for (PublicKey colluder : testbed.listColluders()) {
@@ -152,6 +165,9 @@ public final class NetworkSimulation {
         new FaultInjector(testbed, servers, startTap).start();
         new RequestFuzzer(testbed).start();
         cheater.start();
+        if (hotel != null) {
+            hotel.startTraffic(shoppers);
+        }
         testbed.repeatDuringTraffic(2_000, () -> directTerminals.getFirst().payInvoiceTwice(cheaterWallet));
         testbed.repeatDuringTraffic(150, startTap);
         testbed.repeatDuringTraffic(
@@ -247,8 +263,14 @@ public final class NetworkSimulation {
                 () -> Stream.concat(checkouts.stream(), directTerminals.stream())
                                         .allMatch(PointOfSale::isIdle)
                                 && merchants.stream().allMatch(Merchant::isIdle)
+                                && (hotel == null || hotel.checkout.isIdle())
                         ? null
                         : "liveness: a reversal has no final answer");
+    }
+
+    private List<Merchant> listAllMerchants() {
+        return Stream.concat(merchants.stream(), Stream.ofNullable(hotel).map(present -> present.merchant))
+                .toList();
     }
 
     private PublicKey getReversalKey() {

@@ -31,10 +31,11 @@ final class RequestFuzzer {
     }
 
     private void copyRequest(Message message) {
-        // A refund holds the merchant's bearer token, so a copy with another amount would be an authorized refund.
+        // A refund or capture holds a bearer token, so a copy with another amount would be authorized.
         if (!message.isRequest()
                 || message.source().equals(machine.getEndpoint())
                 || message.hasMethod(GatewayMethods.REFUND_PAYMENTS)
+                || message.hasMethod(GatewayMethods.CAPTURE_HOLDS)
                 || testbed.random.nextDouble() >= COPY_PROBABILITY) {
             return;
         }

@@ -18,6 +18,8 @@ enum Rule {
     ONE_ACQUIRER,
     /** No reserve expires from the revocation of a reversal key until one window after its rotation. */
     EXTENDED_RESERVE,
+    /** A hold closes once: as each final answer to a capture or cancellation has said, or else at its expiry. */
+    HOLD_CLOSES_ONCE,
     /** A reversal cancels only the tap that it names. */
     NAMED_REVERSAL,
     /** Below 2k - n colluders, no gateway accepts a payment after the final answer to its reversal. */

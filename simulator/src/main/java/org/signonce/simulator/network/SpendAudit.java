@@ -84,7 +84,9 @@ final class SpendAudit {
         boolean mayBeUnderpaid = isClaim && testbed.scenario.settings().hasSmallBonds();
         testbed.require(
                 (allowsClaims || !isClaim)
-                        && details.getPaidAmount() + (mayBeUnderpaid ? details.outstandingAmount() : 0)
+                        && details.getPaidAmount()
+                                        + (sale.spend.isHold() ? details.returnedAmount() : 0)
+                                        + (mayBeUnderpaid ? details.outstandingAmount() : 0)
                                 == sale.spend.amount(),
                 () -> Rule.PAID_IN_FULL.describeViolation("%s for %d has %s", sale, sale.spend.amount(), details));
         long refundedAmount = details.refunds().getOrderedAmount();

@@ -60,6 +60,9 @@ public final class Testbed {
     /** If set, each of the random faults hits one node and ends before the next, so that no target has to remain. */
     boolean areFaultsSequential;
 
+    /** Whether the run has a third merchant, whose taps are holds. */
+    public boolean hasHotel;
+
     /** If set, the watchtowers forget a vote after a second, as they do after 15 s at the peak rate. */
     boolean hasShortVoteRetention;
 

@@ -85,18 +85,19 @@ class WireFormatTest {
             throws IOException, ReflectiveOperationException {
         Map<Integer, Sample> samples = new TreeMap<>();
         for (long seed = 0; seed < RECORDED_SEED_COUNT; seed++) {
-            NetworkSimulation.runModified(
-                    seed,
-                    testbed -> testbed.simulation.getNetwork().addObserver(message -> {
-                        if (message.reply() instanceof CallResult.Success<byte[]>(byte[] response)
-                                && response.length + message.request().body().length <= MAX_SAMPLE_BYTES
-                                && testbed.scenario.operators().behavior() != NetworkScenario.Behavior.ERRATIC) {
-                            samples.merge(
-                                    message.request().method().id(),
-                                    new Sample(message.request().body(), response),
-                                    (kept, next) -> next.getSizeDistance() < kept.getSizeDistance() ? next : kept);
-                        }
-                    }));
+            NetworkSimulation.runModified(seed, testbed -> {
+                testbed.hasHotel = true;
+                testbed.simulation.getNetwork().addObserver(message -> {
+                    if (message.reply() instanceof CallResult.Success<byte[]>(byte[] response)
+                            && response.length + message.request().body().length <= MAX_SAMPLE_BYTES
+                            && testbed.scenario.operators().behavior() != NetworkScenario.Behavior.ERRATIC) {
+                        samples.merge(
+                                message.request().method().id(),
+                                new Sample(message.request().body(), response),
+                                (kept, next) -> next.getSizeDistance() < kept.getSizeDistance() ? next : kept);
+                    }
+                });
+            });
         }
         SampleCorpus corpus = SampleCorpus.recordSimulations();
         List<String> lines = new ArrayList<>();

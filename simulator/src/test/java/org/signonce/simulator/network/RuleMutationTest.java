@@ -117,6 +117,7 @@ class RuleMutationTest {
                 new Mutant(
                         HONEST,
                         testbed -> approveWithoutEffect(testbed, Operation.RevokeReversalKey.class::isInstance));
+            case HOLD_CLOSES_ONCE -> new Mutant(HONEST, RuleMutationTest::acknowledgeSecondCaptures);
             case NAMED_REVERSAL -> new Mutant(HONEST, RuleMutationTest::ignoreNamedTap);
             case FINAL_REVERSAL -> new Mutant(HONEST, RuleMutationTest::voteWithoutMarking);
             case VOIDED_SPEND_LIST -> new Mutant(HONEST, RuleMutationTest::keepReturnedSpendsListed);
@@ -209,6 +210,18 @@ class RuleMutationTest {
                 outcomes -> outcomes.stream()
                         .map(outcome -> outcome.refusal() == RefusalCode.INSUFFICIENT_FUNDS
                                 ? SettlementOutcome.ofState(SettlementOutcome.State.REFUNDED)
+                                : outcome)
+                        .toList());
+    }
+
+    private static void acknowledgeSecondCaptures(Testbed testbed) {
+        testbed.hasHotel = true;
+        rewriteResponses(
+                testbed,
+                GatewayMethods.CAPTURE_HOLDS,
+                outcomes -> outcomes.stream()
+                        .map(outcome -> outcome.refusal() == RefusalCode.HOLD_CAPTURED
+                                ? SettlementOutcome.ofState(SettlementOutcome.State.CAPTURED)
                                 : outcome)
                         .toList());
     }
