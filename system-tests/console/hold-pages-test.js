@@ -19,9 +19,9 @@ const CAPTURE_URL = /\/calls\/428\?/;
 const NEWEST_HOLD = "#hold-list li:first-child";
 const NEWEST_ENTRY = "#history li:first-child";
 
-/** @param {Page} wallet @param {Page} till @param {string} amount @param {RegExp} offerText */
-async function placeHold(wallet, till, amount, offerText) {
-  await till.check("#charge [name=hold]");
+/** @param {Page} wallet @param {Page} till @param {string} amount @param {RegExp} offerText @param {string} seconds */
+async function placeHold(wallet, till, amount, offerText, seconds = "86400") {
+  await till.selectOption("#charge select", seconds);
   await submitForm(wallet, "#enter-invoice", { invoice: await requestPayment(till, amount) });
   await expectText(wallet, "#invoice-payee", offerText);
   await submitForm(wallet, "#pay");
@@ -66,8 +66,8 @@ await runTest(async () => {
   await expectText(till, "#status", /^Canceled, nothing charged$/);
   await expectText(wallet, NEWEST_ENTRY, /Canceled hold by.*All 5\.00 has returned/);
 
-  await till.goto(`${new URL(tillUrl).origin}${new URL(tillUrl).pathname}?hold_seconds=2`);
-  await placeHold(wallet, till, "7", /within 2 seconds/);
+  await till.locator("#charge select").evaluate((select) => select.append(new Option("2 seconds", "2")));
+  await placeHold(wallet, till, "7", /within 2 seconds/, "2");
   await expectText(till, NEWEST_HOLD, /Expired, nothing charged/);
   await expectText(wallet, NEWEST_ENTRY, /Expired hold by.*All 7\.00 has returned/);
   await expectText(wallet, "#balance", /^34\.50$/);

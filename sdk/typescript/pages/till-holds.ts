@@ -4,8 +4,6 @@ import { formatAmount, formatPaymentId, getElement, parseAmount, setVisible, sho
 import { NETWORK_FAILURE_TEXT, UserError } from "./errors.js";
 import { createTextElement } from "./wallet-view.js";
 
-/** A day, or what the page's URL gives as `hold_seconds`. */
-export const HOLD_SECONDS = Number(new URLSearchParams(location.search).get("hold_seconds") ?? 86_400);
 const STORE_KEY = "holds";
 const CAPTURE_ID = "till";
 const MAX_CLOSED_HOLDS = 5;

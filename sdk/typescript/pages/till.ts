@@ -36,7 +36,7 @@ import {
 } from "./common.js";
 import { NETWORK_FAILURE_TEXT, UserError } from "./errors.js";
 import { holdRequest } from "./open-requests.js";
-import { HOLD_SECONDS, HoldList } from "./till-holds.js";
+import { HoldList } from "./till-holds.js";
 
 const API_KEY_ITEM = "signonce/till/apiKey";
 const RECENT_TAPS_NAME = "recent-taps";
@@ -149,7 +149,7 @@ class TillPage {
     await this.#showLastOutcome();
     await this.#holds.start();
     handleForm("#charge", (getField) =>
-      this.#requestPayment(parseAmount(getField("amount")), getField("hold") === "on"),
+      this.#requestPayment(parseAmount(getField("amount")), Number(getField("hold-seconds"))),
     );
     handleForm("#enter-payment", (getField) => {
       // A scanner appends to what the field holds.
@@ -179,10 +179,10 @@ class TillPage {
     showStatus("The till is ready.", "success");
   }
 
-  async #requestPayment(amount: bigint, isHold: boolean): Promise<void> {
+  async #requestPayment(amount: bigint, holdSeconds: number): Promise<void> {
     if (!(await this.terminal.requestPersistentStorage())) return this.#showSections();
     if (!this.terminal.hasCapacity()) throw new UserError("The network is busy or unreachable. Try again in a moment.");
-    const invoice = isHold ? this.terminal.beginHold(amount, HOLD_SECONDS) : this.terminal.beginTap(amount);
+    const invoice = holdSeconds > 0 ? this.terminal.beginHold(amount, holdSeconds) : this.terminal.beginTap(amount);
     await this.#saveRecentTaps({
       lastRequest: { nonce: invoice.paymentId.nonce, amount: String(amount), timeMillis: Date.now() },
     });
