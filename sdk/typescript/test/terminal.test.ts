@@ -18,6 +18,7 @@ import { ANCHORS, decodeVector } from "./vectors.js";
 
 const [SUBMIT, REVERSE, SUBMIT_WITH_ADVICE, FIND_PAYMENT] = [400, 405, 430, 441];
 const [RECORD_ACCEPTANCE, FIND_ACCEPTANCE] = [460, 461];
+const CAPTURE = 428;
 const NOT_FOUND = new CallError("NOT_FOUND", "the mock ledger holds no such payment");
 const OVERLOADED = { kind: "refused", code: "overloaded" };
 const API_KEY = `so1_${ANCHORS.ledgerKey}_7_${"00".repeat(32)}`;
@@ -79,8 +80,8 @@ async function openTerminal(
   return { terminal, transport, directory, invoice, payment: createPayment(invoice) };
 }
 
-function submitTap(terminal: Terminal, options = LONG_TIMEOUT) {
-  const invoice = terminal.beginTap(280n);
+function submitTap(terminal: Terminal, options = LONG_TIMEOUT, holdSeconds = 0) {
+  const invoice = holdSeconds > 0 ? terminal.beginHold(280n, holdSeconds) : terminal.beginTap(280n);
   return terminal.submit(invoice, createPayment(invoice), options);
 }
 
@@ -505,12 +506,64 @@ test("an outcome is kept for 30 days of uptime, whatever the wall clock says", a
   }
 });
 
-for (const [tapCount, failedCount, laterCount] of [
-  [1, 0, 1],
-  [20, 0, 1],
-  [3, 1, 2],
+test("the outcome of a hold is kept for 30 days after its expiry", async (context) => {
+  const daySeconds = 86_400;
+  let monotonicMillis = 0;
+  context.mock.method(performance, "now", () => monotonicMillis);
+  const { terminal } = await openTerminal(context, { [SUBMIT]: () => [ACCEPTED] });
+  const invoice = terminal.beginHold(500n, 20 * daySeconds);
+  await terminal.submit(invoice, createPayment(invoice), LONG_TIMEOUT);
+
+  for (const expectedState of ["accepted", "accepted", undefined]) {
+    monotonicMillis += 20_000 * daySeconds;
+    await submitTap(terminal);
+    assert.equal((await terminal.getTap(invoice.paymentId))?.state, expectedState);
+  }
+});
+
+test("only the request for a hold has the hold flag, and only its wallet pays an increment", async (context) => {
+  const { terminal, transport } = await openTerminal(context, { [SUBMIT]: () => [ACCEPTED] });
+  await submitTap(terminal);
+  const holdInvoice = terminal.beginHold(500n, 60);
+  const holdPayment = createPayment(holdInvoice);
+  await terminal.submit(holdInvoice, holdPayment, LONG_TIMEOUT);
+  const invoice = terminal.beginIncrement(holdPayment.signedSpend.spend, 300n);
+  const payment = createPayment(invoice);
+  payment.signedSpend.spend.owner = "11".repeat(32);
+
+  assert.deepEqual(await terminal.submit(invoice, payment, LONG_TIMEOUT), { kind: "refused", code: "wrong_wallet" });
+  assert.deepEqual(
+    transport.getCalls(SUBMIT).map(({ request }) => (request as [{ flags: number }])[0].flags),
+    [0, 2],
+  );
+});
+
+test("only the captures without a final outcome are repeated, at another gateway", async (context) => {
+  const captured = { ...VOIDED, kind: "captured", paidAmount: 280n };
+  const expired = { kind: "refused", code: "hold_expired" };
+  const replies = [[{ kind: "refused", code: "not_settled" }, expired], [captured]];
+  const { terminal, transport } = await openTerminal(context, { [CAPTURE]: () => replies.shift() });
+  const captures = [1, 2].map(() => {
+    const hold = createPayment(terminal.beginHold(500n, 60)).signedSpend.spend;
+    return { hold, captureId: "exit", amount: 280n };
+  });
+
+  assert.deepEqual(await terminal.captureAll(captures), [captured, expired]);
+  const calls = transport.getCalls(CAPTURE);
+  assert.deepEqual(
+    calls.map(({ request }) => (request as unknown[]).length),
+    [2, 1],
+  );
+  assert.notEqual(calls[0]?.port, calls[1]?.port);
+});
+
+for (const [tapCount, failedCount, laterCount, holdSeconds] of [
+  [1, 0, 1, 0],
+  [20, 0, 1, 0],
+  [3, 1, 2, 0],
+  [3, 1, 2, 60],
 ] as const) {
-  test(`a copy taken during ${tapCount} taps reverses only the ${failedCount} that failed`, async (context) => {
+  test(`a copy taken during ${tapCount} ${holdSeconds > 0 ? "holds" : "taps"} reverses only the ${failedCount} that failed`, async (context) => {
     const replies: ((outcomes: unknown[]) => void)[] = [];
     const paymentsByNonce = new Map<string, Payment>();
     const original = await openTerminal(context, {
@@ -519,13 +572,13 @@ for (const [tapCount, failedCount, laterCount] of [
         return replies.length < tapCount ? new Promise((resolve) => replies.push(resolve)) : [ACCEPTED];
       },
     });
-    const taps = Array.from({ length: tapCount }, () => submitTap(original.terminal));
+    const taps = Array.from({ length: tapCount }, () => submitTap(original.terminal, LONG_TIMEOUT, holdSeconds));
     await waitUntil(() => replies.length === tapCount);
     const [directory, nonces] = [copyDirectory(original.directory), [...paymentsByNonce.keys()]];
     for (const [index, reply] of replies.entries())
       reply([index < failedCount ? { kind: "refused", code: "conflict" } : ACCEPTED]);
     await Promise.all(taps);
-    for (let index = 0; index < laterCount; index++) await submitTap(original.terminal);
+    for (let index = 0; index < laterCount; index++) await submitTap(original.terminal, LONG_TIMEOUT, holdSeconds);
 
     let lookupCount = 0;
     const findPayment = ({ paymentId }: Invoice) => {

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.protocol.Capture;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.SignedHeader;
@@ -141,6 +142,26 @@ class ActivationTest {
         awaitNewestRules();
         assertThat(ledger.getClaimTotals(merchant)).isEqualTo(new ClaimTotals(1, 100, 100, 0));
         new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    @Test
+    void holdThatSettledUnderTheOldRulesStaysAPurchase() throws IOException {
+        loadDisks(1, true);
+        ledger.releasedMachines.add(ledger.getMirror(2));
+        ledger.restartAll();
+        SigningKey merchant = ledger.keys.createKey();
+        SignedSpend hold = ledger.createHold(lock, 1000, 100, merchant, 1);
+        ledger.submit(ledger.certify(hold));
+
+        ledger.releasedMachines.clear();
+        ledger.restartAll();
+        awaitNewestRules();
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 5);
+
+        assertThat(ledger.submitCaptures(List.of(Capture.of(hold.spend(), "exit", 40)), merchant))
+                .extracting(Decision::outcome)
+                .containsExactly(Outcome.NOT_HELD);
+        assertThat(ledger.getBalance(merchant)).isEqualTo(100);
     }
 
     @Test

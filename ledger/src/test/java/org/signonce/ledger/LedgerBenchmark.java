@@ -27,6 +27,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.protocol.Capture;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Input;
@@ -41,6 +42,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.LockReference;
@@ -71,6 +73,7 @@ import org.signonce.runtime.tls.CertificateAuthority;
  *
  * <p>{@code -DfailedPercent=P} reverses that share of the bundles first, and makes the queries of their return. {@code
  * -DlookupRate=N} and {@code -DproofRate=N} ask about that many locks a second, without waiting for the answers.
+ * {@code -Dholds=true} makes every spend a hold, and captures a part of it after its receipt.
  */
 public final class LedgerBenchmark {
     private static final long INTERVAL_MILLIS = 5000;
@@ -79,6 +82,7 @@ public final class LedgerBenchmark {
     private static final int MAX_ACTIVE_LOCKS = 1 << 20;
     private static final int BUNDLE_SIZE = Integer.getInteger("bundleSize", 256);
 
+    private static final boolean IS_HOLDS = Boolean.getBoolean("holds");
     private static final int MERCHANT_COUNT = 14_000;
     private static final int FAILED_PERCENT = Integer.getInteger("failedPercent", 0);
 
@@ -365,13 +369,18 @@ public final class LedgerBenchmark {
                     List<Spend> spends = certified.certificates().stream()
                             .map(Certificate::spend)
                             .toList();
+                    byte[] captures = IS_HOLDS ? signCaptures(spends) : null;
                     long sentNanos = System.nanoTime();
                     Runnable submission = () -> client.submitBundle(0, encoded, result -> {
                         assertThat(result.getOrThrow().decisions())
                                 .allMatch(decision ->
                                         decision.outcome() == (isFailed ? Outcome.RETURNED : Outcome.SETTLED));
                         latencyNanos[bundleIndex] = System.nanoTime() - sentNanos;
-                        receipts.countDown();
+                        if (captures == null) {
+                            receipts.countDown();
+                        } else {
+                            submitCaptures(captures, receipts::countDown);
+                        }
                     });
                     clientEnvironment.execute(
                             isFailed ? () -> reverseSpends(reversals, spends, submission) : submission);
@@ -388,6 +397,19 @@ public final class LedgerBenchmark {
                 latencyNanos[latencyNanos.length - 1] / 1e6);
     }
 
+    private byte[] signCaptures(List<Spend> holds) {
+        List<Capture> captures =
+                holds.stream().map(hold -> Capture.of(hold, "exit", 200)).toList();
+        return Endorsement.signCaptures(keys.networkId, captures, reversalKey).encode();
+    }
+
+    private void submitCaptures(byte[] submission, Runnable onCaptured) {
+        client.submitCaptures(0, submission, decisions -> {
+            assertThat(decisions.getOrThrow()).allMatch(decision -> decision.outcome() == Outcome.APPLIED);
+            onCaptured.run();
+        });
+    }
+
     private CertificateBundle createBundle(int[] lockIndexes, long[] offsets) {
         List<SignedSpend> spends = new ArrayList<>();
         for (int index = 0; index < lockIndexes.length; index++) {
@@ -395,9 +417,9 @@ public final class LedgerBenchmark {
             Input input = new Input(activeLockIds.get(lockIndexes[index]), offsets[index], 280);
             Payee merchant = new Payee.Account(
                     getOwner(lockIndexes[index] % MERCHANT_COUNT).getPublicKey());
-            spends.add(
-                    new Spend(keys.networkId, owner.getPublicKey(), 0, List.of(input), merchant, new PaymentId(1, 0, 0))
-                            .sign(owner));
+            PaymentId paymentId = IS_HOLDS ? new PaymentId(1, 0, 0).toHoldId(3600) : new PaymentId(1, 0, 0);
+            spends.add(new Spend(keys.networkId, owner.getPublicKey(), 0, List.of(input), merchant, paymentId)
+                    .sign(owner));
         }
         VoteTree tree = VoteTree.build(
                 keys.networkId, spends.stream().map(SignedSpend::id).toList());

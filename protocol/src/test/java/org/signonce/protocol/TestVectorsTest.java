@@ -53,6 +53,7 @@ class TestVectorsTest {
         put("compact_payment", new Payment(payment.signedSpend(), List.of(signed)));
         putCertificates(payment, network.createPayment(owner, lock, 700, 100));
         putRelease(owner, payment);
+        putHold(owner, payment.spend());
 
         String text = actual.entrySet().stream().map(entry -> entry + "\n").reduce("", String::concat);
         Files.writeString(Path.of("target/test-vectors.properties"), text);
@@ -79,6 +80,20 @@ class TestVectorsTest {
                         votes.getFirst(),
                         second.spend(),
                         second.votes().getLast()));
+    }
+
+    private void putHold(SigningKey owner, Spend purchase) {
+        var hold = new Spend(
+                network.networkId,
+                purchase.owner(),
+                purchase.committeeId(),
+                purchase.inputs(),
+                purchase.payee(),
+                purchase.paymentId().toHoldId(10_800));
+        var challenge = new Challenge(hold.payee().key(), purchase.id());
+        put("capture", Capture.of(hold, "exit", 280));
+        put("challenge", challenge);
+        put("challenge_response", challenge.sign(network.networkId, owner));
     }
 
     private void putRelease(SigningKey owner, Payment payment) {
