@@ -1,5 +1,6 @@
 import type { Hex } from "./codec.js";
 import { computeHash } from "./crypto.js";
+import { isHold } from "./holds.js";
 import { splitIntoChunks } from "./ledger.js";
 import type { Spend } from "./objects.js";
 import type { Change } from "./store.js";
@@ -37,9 +38,9 @@ export async function recordRefunds(context: WalletContext): Promise<void> {
       .getSpendDetails(spends, LOOKUP_TIMEOUT_MILLIS)
       .catch((error) => (error instanceof CallError ? undefined : Promise.reject(error)));
     if (details === undefined) return;
-    const changes = details.flatMap(({ reversal, refundReceived, refundInTransit }, index) => {
-      // `refundedAmount` also has what a hold has returned, which the entry of the hold shows.
-      const amount = refundReceived + refundInTransit;
+    const changes = details.flatMap(({ reversal, refundedAmount, returnedAmount }, index) => {
+      // The entry of a hold shows what the hold has returned.
+      const amount = refundedAmount - (isHold(spends[index] as Spend) ? returnedAmount : 0n);
       const { id: spendId, counterparty } = chunk[index] as StoredEntry;
       if (reversal !== undefined) return recordFailure(context, spendId);
       const id = computeRefundId(context, spendId);

@@ -26,6 +26,7 @@ class WorkloadFaultsTest {
             fallback    | fault.clock_step fault.ledger_stall history.reclaims | {"nodes_per_operator": 1}
             split-votes | races fault.kill fault.pause fault.empty_disk | {"nodes_per_operator": 3, "ledger_partitions": 1}
             chaos       | conflict_probes | {"operators": 3, "committee_size": 3, "threshold": 2}
+            metro-chaos | captures history.holds_captured | {"operators": 3, "committee_size": 3, "threshold": 2}
             mixed       | double_spends history.max_convicted_operators | {"operators": 5, "committees": 1, "nodes_per_operator": 3, "ledger_partitions": 2}
             """)
     void shortFormHasNoViolation(String name, String expectedCounters, String topology) throws Exception {
