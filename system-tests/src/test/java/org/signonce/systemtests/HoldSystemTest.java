@@ -9,25 +9,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the shell blocks of the manual's page on holds, and the metro example against the network that they start. */
 class HoldSystemTest {
-    /** The page shows the same run with a JAR that Maven has built. */
-    private static final String EXAMPLE_BLOCK = """
-            ```sh
-            '%s/bin/java' -XX:TieredStopAtLevel=1 --enable-native-access=ALL-UNNAMED -cp '%s' '%s' \\
-                "$METRO/cluster/network.json" "$METRO/wallet" "$METRO/gate-1.key" "$METRO/gate-2.key" "$METRO/example"
-            ./signonce wallet history -w "$METRO/wallet"
-            ./signonce merchant events --merchant "$MERCHANT"
-            ```
-            """;
-
     @Test
     void guideAndExampleChargeTheirFares(@TempDir Path directory) throws Exception {
         String cleanUpHeading = "\n### Clean up\n";
-        String example = EXAMPLE_BLOCK.formatted(
-                System.getProperty("java.home"),
-                System.getProperty("java.class.path"),
-                Path.of("../examples/java/src/main/java/example/metro/Metro.java")
-                        .toAbsolutePath()
-                        .normalize());
+        // The page shows the same run with a JAR that Maven has built.
+        String example = """
+                ```sh
+                '%s/bin/java' -XX:TieredStopAtLevel=1 --enable-native-access=ALL-UNNAMED -cp '%s' '%s' \\
+                    "$METRO/cluster/network.json" "$METRO/wallet" "$METRO/gate-1.key" "$METRO/gate-2.key" "$METRO/example"
+                ./signonce wallet history -w "$METRO/wallet"
+                ./signonce merchant events --merchant "$MERCHANT"
+                ```
+                """.formatted(
+                        System.getProperty("java.home"),
+                        System.getProperty("java.class.path"),
+                        Path.of("../examples/java/src/main/java/example/metro/Metro.java")
+                                .toAbsolutePath()
+                                .normalize());
         String guide = Files.readString(Path.of("..", "docs", "holds.md")).replace(cleanUpHeading, "\n" + example);
 
         String output = ShellBlocks.runBlocks(guide, directory, directory.resolve(".signonce/metro/cluster"));
