@@ -399,7 +399,7 @@ public final class LedgerBenchmark {
 
     private byte[] signCaptures(List<Spend> holds) {
         List<Capture> captures =
-                holds.stream().map(hold -> Capture.of(hold, "exit", 200)).toList();
+                holds.stream().filter(Spend::isHold).map(hold -> Capture.of(hold, "exit", 200)).toList();
         return Endorsement.signCaptures(keys.networkId, captures, reversalKey).encode();
     }
 
