@@ -10,7 +10,7 @@ import type { TransferSender } from "./wallet-transfers.js";
 export type SweepResult = {
   /** What the ledger has moved to the recipient during this call. */
   sentAmount: bigint;
-  /** What is still in transit, reserved, awaiting a reclaim or owed by merchants. Repeat the sweep later unless it is 0. */
+  /** What is still in transit, reserved, awaiting a reclaim, on hold or owed by merchants. Repeat the sweep later unless it is 0. */
   remainingAmount: bigint;
 };
 
@@ -39,6 +39,12 @@ function sumFunds(context: WalletContext): bigint {
   return spendable + pending + unsettled + awaitingReclaim + account + reserved;
 }
 
+/** A hold that is not on the ledger yet is part of the funds. */
+function sumHolds({ state: { history } }: WalletContext): bigint {
+  const holds = history.listOpenHolds().filter(([id]) => history.findEntry(id)?.status === "completed");
+  return sumAmounts(holds.flatMap(([, spend]) => spend.inputs));
+}
+
 /**
  * No query shows a top-up or a credit in transit until its batch is sealed, so this reads the funds again after those batches. A
  * further top-up in the meantime would be a new movement of the account.
@@ -65,6 +71,8 @@ export async function sweepWallet(
   for (let roundIndex = 0; ; roundIndex++) {
     ids.push(...(await sendLocks(transfers, recipient)), ...(await sendAccount(context, recipient)));
     await transfers.synchronize();
+    // The rest of a hold that closes after this is not in the funds yet.
+    const heldAmount = sumHolds(context);
     const isEmpty = sumFunds(context) === 0n && (await verifyEmptyWallet(transfers));
     const remainingAmount = sumFunds(context);
     const { awaitingReclaim, reserved, owed } = context.getBalance();
@@ -72,7 +80,7 @@ export async function sweepWallet(
     if (isEmpty || (remainingAmount > 0n && isBlocked)) {
       const entries = ids.flatMap((id) => context.state.history.findEntry(id) ?? []);
       const sentAmount = sumAmounts(entries.filter(({ status }) => status === "completed"));
-      return { sentAmount, remainingAmount: remainingAmount + owed };
+      return { sentAmount, remainingAmount: remainingAmount + owed + heldAmount };
     }
     await sleep(Math.min(computeBackoffMillis(roundIndex), deadline.remainingMillis));
   }

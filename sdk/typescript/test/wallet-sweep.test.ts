@@ -1,11 +1,16 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { isHold, toHoldNonce } from "../src/holds.js";
+import type { SpendDetails } from "../src/ledger.js";
+import type { Spend } from "../src/objects.js";
 import { ANCHORS } from "./vectors.js";
 import {
+  createInvoice,
   createLockStatus,
   createWallet,
   EMPTY_ACCOUNT,
   GET_ACCOUNT_DETAILS,
+  GET_SPEND_DETAILS,
   SUBMIT_OPERATIONS,
 } from "./wallet-fixtures.js";
 
@@ -44,4 +49,19 @@ test("a sweep reports a merchant's debt as remaining", async (context) => {
   context.mock.method(wallet.ledger, "getOwedAmount", async () => 300n);
 
   assert.deepEqual(await wallet.sweep(ANCHORS.ledgerKey), { sentAmount: 100n, remainingAmount: 300n });
+});
+
+test("a sweep is not finished while a hold is open", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  const invoice = createInvoice(400n);
+  invoice.paymentId.nonce = toHoldNonce(invoice.paymentId.nonce, 3_600);
+  transport.submit(await wallet.pay(invoice));
+  const getDetails = transport.handlers[GET_SPEND_DETAILS] as (spends: Spend[]) => SpendDetails[];
+  transport.handlers[GET_SPEND_DETAILS] = (spends: Spend[]) =>
+    getDetails(spends).map((details, index) =>
+      isHold(spends[index] as Spend) ? { ...details, lockPaidAmount: 0n } : details,
+    );
+
+  assert.deepEqual(await wallet.sweep(ANCHORS.ledgerKey), { sentAmount: 600n, remainingAmount: 400n });
 });

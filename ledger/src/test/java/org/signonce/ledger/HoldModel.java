@@ -3,6 +3,7 @@ package org.signonce.ledger;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Capture;
 import org.signonce.protocol.SignedSpend;
@@ -29,8 +30,9 @@ final class HoldModel {
 
         long capturedAmount;
         long refundedAmount;
-        String captureId = "";
-        long orderedAmount;
+
+        @Nullable
+        Capture capture;
 
         HeldTap(SignedSpend signed) {
             this.signed = signed;
@@ -73,10 +75,10 @@ final class HoldModel {
         List<HeldTap> taps = capture.taps().stream().map(tapsBySpend::get).toList();
         HeldTap first = taps.getFirst();
         if (first.state == HoldState.CAPTURED) {
-            if (!first.captureId.equals(capture.captureId())) {
+            if (!Objects.requireNonNull(first.capture).captureId().equals(capture.captureId())) {
                 return Outcome.HOLD_CAPTURED;
             }
-            return first.orderedAmount == capture.amount() ? Outcome.APPLIED : Outcome.CAPTURE_ID_REUSED;
+            return capture.equals(first.capture) ? Outcome.APPLIED : Outcome.CAPTURE_ID_REUSED;
         }
         if (capture.amount() > 0 && first.state != HoldState.OPEN && (first.hasCertificate || first.isReversed)) {
             return first.state == HoldState.EXPIRED ? Outcome.HOLD_EXPIRED : Outcome.HOLD_CANCELED;
@@ -97,8 +99,7 @@ final class HoldModel {
             tap.capturedAmount = Math.min(remainingAmount, tap.signed.spend().amount());
             remainingAmount -= tap.capturedAmount;
             tap.state = tap.capturedAmount > 0 ? HoldState.CAPTURED : HoldState.CANCELED;
-            tap.captureId = capture.captureId();
-            tap.orderedAmount = capture.amount();
+            tap.capture = capture;
             tap.height = height;
         }
         return first.state == HoldState.EXPIRED ? Outcome.ALREADY_EXPIRED : Outcome.APPLIED;

@@ -398,8 +398,10 @@ public final class LedgerBenchmark {
     }
 
     private byte[] signCaptures(List<Spend> holds) {
-        List<Capture> captures =
-                holds.stream().filter(Spend::isHold).map(hold -> Capture.of(hold, "exit", 200)).toList();
+        List<Capture> captures = holds.stream()
+                .filter(Spend::isHold)
+                .map(hold -> Capture.of(hold, "exit", 200))
+                .toList();
         return Endorsement.signCaptures(keys.networkId, captures, reversalKey).encode();
     }
 

@@ -40,7 +40,10 @@ public enum RefusalCode implements Encodable {
     HOLD_CANCELED(29, false, "the hold is canceled or reversed"),
     HOLD_EXPIRED(30, false, "the hold has expired"),
     NOT_HELD(31, false, "the ledger has booked this payment as a purchase or a claim; refund what is not due"),
-    CAPTURE_ID_REUSED(32, false, "the hold is already captured, under this capture ID and with another amount"),
+    CAPTURE_ID_REUSED(
+            32,
+            false,
+            "the hold is already captured, under this capture ID and with another amount or other increments"),
     CAPTURE_LIMIT_EXCEEDED(33, false, "the amount exceeds the hold and its open increments"),
     WRONG_WALLET(34, false, "the increment is from another wallet or committee than its hold");
 

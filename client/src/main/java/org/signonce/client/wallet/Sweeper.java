@@ -42,13 +42,16 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
                         .synchronize()
                         .thenCompose(_ -> moveFunds(recipient))
                         .thenApply(secondAmount -> earlierAmount + firstAmount + secondAmount))
-                .thenCompose(
-                        movedAmount -> awaitSettlement(MAX_SETTLEMENT_POLLS).thenApply(_ -> createResult(movedAmount)))
+                .thenCompose(movedAmount -> awaitSettlement(MAX_SETTLEMENT_POLLS)
+                        .thenCompose(_ -> new WalletHistory(context).fetchHeldAmount())
+                        .thenApply(heldAmount -> createResult(movedAmount, heldAmount)))
                 .thenCompose(sweep -> sumFunds() > 0
+                                || sweep.waits().stream().anyMatch(wait -> wait.reason() == Wait.Reason.OPEN_HOLD)
                         ? CompletableFuture.completedFuture(sweep)
                         : verifyEmptyWallet().thenCompose(isEmpty -> {
                             if (isEmpty) {
-                                return CompletableFuture.completedFuture(createResult(sweep.movedAmount()));
+                                return CompletableFuture.completedFuture(
+                                        createResult(sweep.movedAmount(), /* heldAmount= */ 0));
                             }
                             if (remainingRounds == 1) {
                                 throw new CallFailedException(
@@ -60,13 +63,16 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
                         }));
     }
 
-    private Sweep createResult(long movedAmount) {
+    private Sweep createResult(long movedAmount, long heldAmount) {
         Balance balance = BalanceCalculator.computeBalance(context);
         List<Wait> waits = new ArrayList<>(balance.waits());
         if (balance.owed() > 0) {
             waits.add(new Wait(Wait.Reason.MERCHANT_DEBT, balance.owed(), null, null));
         }
-        return new Sweep(movedAmount, sumFunds() + balance.owed(), List.copyOf(waits));
+        if (heldAmount > 0) {
+            waits.add(new Wait(Wait.Reason.OPEN_HOLD, heldAmount, null, null));
+        }
+        return new Sweep(movedAmount, sumFunds() + balance.owed() + heldAmount, List.copyOf(waits));
     }
 
     private long sumFunds() {

@@ -21,7 +21,9 @@ public record Wait(
         FALLBACK_TIME("is in an expired lock, and returns after its fallback time"),
         SETTLEMENT("is signed and not settled yet; it returns if its payment has failed"),
         /** Only a {@link Sweep} lists it, because a debt is not part of a {@link Balance}'s funds. */
-        MERCHANT_DEBT("is owed on reversed payments, and arrives once their merchants have the funds");
+        MERCHANT_DEBT("is owed on reversed payments, and arrives once their merchants have the funds"),
+        /** Only a {@link Sweep} lists it, because the merchant may capture all of it. */
+        OPEN_HOLD("is on hold; what the merchant does not capture returns to this key");
 
         private final String description;
 

@@ -16,11 +16,33 @@ import org.signonce.protocol.codec.Encodable;
  * @param capturedAmount what the payee has received of this tap
  * @param captureId that of the capture, or empty
  * @param orderedAmount what the capture took from all its taps
+ * @param tapsChecksum identifies the list of those taps
  */
-record HoldRecord(HoldState state, long height, long capturedAmount, String captureId, long orderedAmount)
+record HoldRecord(
+        HoldState state, long height, long capturedAmount, String captureId, long orderedAmount, long tapsChecksum)
         implements Encodable {
     static HoldRecord ofUncaptured(HoldState state, long height) {
-        return new HoldRecord(state, height, 0, "", 0);
+        return new HoldRecord(state, height, 0, "", 0, 0);
+    }
+
+    static HoldRecord ofCaptured(long height, long capturedAmount, Capture capture) {
+        return new HoldRecord(
+                HoldState.CAPTURED,
+                height,
+                capturedAmount,
+                capture.captureId(),
+                capture.amount(),
+                computeChecksum(capture));
+    }
+
+    /** It is 0 without increments, which saves eight bytes in the usual record. Only the payee could choose a collision. */
+    private static long computeChecksum(Capture capture) {
+        return capture.taps().size() == 1
+                ? 0
+                : capture.taps().stream()
+                                .mapToLong(tap -> tap.id().word0())
+                                .reduce(0, (checksum, word) -> 31 * checksum + word)
+                        >>> 1;
     }
 
     static HoldRecord readFrom(ByteReader reader) {
@@ -29,7 +51,12 @@ record HoldRecord(HoldState state, long height, long capturedAmount, String capt
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readString("capture ID", Capture.MAX_ID_LENGTH),
+                reader.readVarint(),
                 reader.readVarint());
+    }
+
+    boolean hasParametersOf(Capture capture) {
+        return orderedAmount == capture.amount() && tapsChecksum == computeChecksum(capture);
     }
 
     boolean isOpen() {
@@ -48,6 +75,6 @@ record HoldRecord(HoldState state, long height, long capturedAmount, String capt
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeVarint(state.getId()).writeVarint(height).writeVarint(capturedAmount);
-        writer.writeString(captureId).writeVarint(orderedAmount);
+        writer.writeString(captureId).writeVarint(orderedAmount).writeVarint(tapsChecksum);
     }
 }

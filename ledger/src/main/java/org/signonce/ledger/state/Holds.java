@@ -191,7 +191,7 @@ final class Holds {
                 if (!first.captureId().equals(capture.captureId())) {
                     yield batch.decide(Outcome.HOLD_CAPTURED);
                 }
-                yield first.orderedAmount() == capture.amount()
+                yield first.hasParametersOf(capture)
                         ? new Decision(Outcome.APPLIED, first.height())
                         : batch.decide(Outcome.CAPTURE_ID_REUSED);
             }
@@ -225,10 +225,7 @@ final class Holds {
             if (amount == 0) {
                 cancelHold(tap);
             } else {
-                closeHold(
-                        tap,
-                        new HoldRecord(
-                                HoldState.CAPTURED, batch.getHeight(), amount, capture.captureId(), capture.amount()));
+                closeHold(tap, HoldRecord.ofCaptured(batch.getHeight(), amount, capture));
             }
         }
     }

@@ -8,11 +8,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.client.wallet.HistoryEntry;
+import org.signonce.client.wallet.Sweep;
+import org.signonce.client.wallet.Wait;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.protocol.Capture;
 import org.signonce.protocol.Payment;
@@ -23,6 +27,7 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.simulated.SimulatedDisk;
 
 /** Holds through the Java SDK's terminal and wallet. */
@@ -73,6 +78,22 @@ class WalletHoldTest {
         assertThat(result.refusal()).isEqualTo(RefusalCode.WRONG_WALLET);
         assertThat(capture(new Capture(List.of(hold, increment), "exit", 600)).paidAmount())
                 .isEqualTo(600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sweepIsNotFinishedWhileAHoldIsOpen(boolean isRestored) {
+        Shop.Device original = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        Spend hold = placeHold(original, 500, LONG_HOLD);
+        shop.runBatches(3);
+        Shop.Device device = isRestored ? shop.restoreWallet(original.key, Shop.MANUAL) : original;
+        PublicKey recipient = shop.createWallet(Shop.MANUAL).key.getPublicKey();
+
+        assertThat(shop.await(device.wallet.sweep(recipient)))
+                .isEqualTo(new Sweep(500, 500, List.of(new Wait(Wait.Reason.OPEN_HOLD, 500, null, null))));
+        capture(Capture.of(hold, "exit", 280));
+        shop.runBatches(3);
+        assertThat(shop.await(device.wallet.sweep(recipient))).isEqualTo(new Sweep(220, 0, List.of()));
     }
 
     @Test

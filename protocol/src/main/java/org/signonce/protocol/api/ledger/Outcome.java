@@ -70,7 +70,7 @@ public enum Outcome implements Encodable {
     HOLD_EXPIRED(68),
     /** The certificate of the hold became a claim, or settled before rules version 5. */
     NOT_HELD(76),
-    /** The hold has a capture with the same ID and another amount. */
+    /** The hold has a capture with the same ID and another amount or other taps. */
     CAPTURE_ID_REUSED(84);
 
     private static final int FIRST_REFUSAL_ID = 32;
