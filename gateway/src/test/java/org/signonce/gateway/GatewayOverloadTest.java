@@ -216,6 +216,18 @@ class GatewayOverloadTest {
     }
 
     @Test
+    void terminalThatStatesNoShareHasNoTimeToRepeatARefusedTap() {
+        fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(150));
+        assertThat(fixture.submitPayment(payers.getFirst().signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        PaymentRequest request =
+                fixture.createRequest(payers.getFirst().signPayment()).withTimeoutMillis(120);
+        long startMillis = fixture.getNowMillis();
+
+        assertThat(fixture.submitPayment(0, request)).isEqualTo(OVERLOADED);
+        assertThat(fixture.getNowMillis() - startMillis).isBetween(100L, 120L);
+    }
+
+    @Test
     void refusalForOverloadDoesNotMakeTheClientRepeatTheAdmittedPayments() {
         GatewayFixture small = new GatewayFixture(42, Map.of("min_payments_in_flight", 4, "max_payments_in_flight", 4));
         small.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(100));

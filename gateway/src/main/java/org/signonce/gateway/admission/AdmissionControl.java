@@ -2,6 +2,7 @@ package org.signonce.gateway.admission;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleBiFunction;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
@@ -15,6 +16,9 @@ import org.signonce.runtime.metrics.Metrics;
  */
 public final class AdmissionControl {
     private static final int MAX_SUSPECT_PAYMENTS = 32;
+
+    /** A request with less than this share of the deadline is a hedge or a repetition. It can fail at any load, so it causes no advice. */
+    private static final double MIN_DEMAND_TIMEOUT_SHARE = 2.0 / 3;
 
     private final Environment environment;
     private final GatewayConfig config;
@@ -57,7 +61,7 @@ public final class AdmissionControl {
         // Without advice, older requests are the backlog of a pause, which says nothing about the present demand.
         permit.countsAsDemand = permit.request.credential() != null
                 && (waitMillis < config.deadlineMillis() || getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL)
-                && !permit.isRetry(config.deadlineMillis());
+                && permit.request.timeoutMillis() >= MIN_DEMAND_TIMEOUT_SHARE * config.deadlineMillis();
         if (permit.countsAsDemand) {
             CommitteeLoad load = getLoad(permit);
             load.advisor.recordArrival(
@@ -91,17 +95,26 @@ public final class AdmissionControl {
         suspects.recordOutcome(permit, outcome);
     }
 
-    /** Returns whether payments are short of capacity, so that other work should yield. */
+    /** Returns whether payments are short of capacity. */
     public boolean isCongested() {
-        return isCongested(CommitteeLoad.MAX_QUEUEING_SHARE * config.deadlineMillis());
+        return isCongested(
+                CommitteeLoad.MAX_QUEUEING_SHARE * config.deadlineMillis(), CommitteeLoad::getQueueingDelayMillis);
     }
 
+    /** Returns whether work that can wait should yield to payments. It does so earlier, because that fails nothing. */
     boolean isCongested(double maxDelayMillis) {
+        return isCongested(
+                maxDelayMillis,
+                (load, nowMillis) ->
+                        Math.max(load.getQueueingDelayMillis(nowMillis), load.getMeanVoteDelayMillis(nowMillis)));
+    }
+
+    private boolean isCongested(double maxDelayMillis, ToDoubleBiFunction<CommitteeLoad, Long> getDelayMillis) {
         long nowMillis = environment.getMonotonicMillis();
         return getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL
                 || loadsByCommittee.values().stream()
-                        .anyMatch(load ->
-                                load.isLimiting(nowMillis) || load.getMeasuredDelayMillis(nowMillis) > maxDelayMillis);
+                        .anyMatch(load -> load.isLimiting(nowMillis)
+                                || getDelayMillis.applyAsDouble(load, nowMillis) > maxDelayMillis);
     }
 
     public int getInFlightCount() {

@@ -21,6 +21,9 @@ public final class CommitteeLoad {
     /** The rest of a payment's time is for the variance, the other gateways and the reply. */
     private static final double USABLE_TIME_SHARE = 0.7;
 
+    /** A saturated event loop also delays the reply, and the latency varies more. */
+    private static final double SATURATED_TIME_SHARE = 0.45;
+
     /** At a mean latency of this share of the deadline, payments begin to miss it. */
     private static final double LATE_SHARE = 0.8;
 
@@ -178,28 +181,17 @@ public final class CommitteeLoad {
 
     /** Returns the part of a payment's latency that fewer payments would remove. */
     double getQueueingDelayMillis(long nowMillis) {
-        // The advice keeps the event loop just below saturation.
-        boolean isLoopBusy = eventLoop.isBusy(nowMillis) || advisor.getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
-        return getVoteDelayMillis(nowMillis)
-                + (isLoopBusy ? EVENT_LOOP_STEPS * eventLoop.getMeanWaitMillis(nowMillis) : 0);
-    }
-
-    /** Returns the queueing delay that payments have had. Unlike {@link #getQueueingDelayMillis}, it predicts nothing. */
-    double getMeasuredDelayMillis(long nowMillis) {
-        if (!eventLoop.isBusy(nowMillis)) {
-            return getVoteDelayMillis(nowMillis);
-        }
-        double excessMillis = nowMillis < modelExpiryMillis
-                ? Math.max(0, paymentModel.getMeanLatencyMillis() - paymentModel.getMinLatencyMillis())
-                : 0;
-        return eventLoop.getMeanWaitMillis(nowMillis) + excessMillis;
-    }
-
-    /** Returns the delay that no recent vote round has avoided. */
-    private double getVoteDelayMillis(long nowMillis) {
-        return nowMillis < modelExpiryMillis
+        double voteDelayMillis = nowMillis < modelExpiryMillis
                 ? Math.max(0, voteModel.getStandingLatencyMillis(nowMillis) - voteModel.getMinLatencyMillis())
                 : 0;
+        // The advice keeps the event loop just below saturation.
+        boolean isLoopBusy = eventLoop.isBusy(nowMillis) || advisor.getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
+        return voteDelayMillis + (isLoopBusy ? EVENT_LOOP_STEPS * eventLoop.getExcessWaitMillis(nowMillis) : 0);
+    }
+
+    /** Returns the part of the vote rounds' mean latency that exceeds the lowest one. Bursts of other work raise it without a standing queue. */
+    double getMeanVoteDelayMillis(long nowMillis) {
+        return nowMillis < modelExpiryMillis ? voteModel.getMeanLatencyMillis() - voteModel.getMinLatencyMillis() : 0;
     }
 
     void recordQuorum(Permit permit, long nowMillis) {
@@ -269,7 +261,8 @@ public final class CommitteeLoad {
         LatencyModel model = selectModel(nowMillis);
         long usableMillis =
                 nowMillis < tapsUntilMillis ? Math.min(remainingMillis, config.deadlineMillis()) : remainingMillis;
-        int limit = model.predictRunningCount(USABLE_TIME_SHARE * usableMillis);
+        int limit = model.predictRunningCount(
+                (eventLoop.isSaturated(nowMillis) ? SATURATED_TIME_SHARE : USABLE_TIME_SHARE) * usableMillis);
         // A batch that starts late holds the payments of a longer time.
         int maxBatchSize = Math.max(
                 Math.ceilDiv(limit, MIN_BATCHES),

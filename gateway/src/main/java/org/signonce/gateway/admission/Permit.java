@@ -35,6 +35,11 @@ public final class Permit {
         this.deadlineMillis = deadlineMillis;
     }
 
+    /** Returns whether the caller is a terminal that states no share, and so may repeat a refused tap at once. */
+    public boolean mayIgnoreAdvice() {
+        return request.credential() != null && followedPercent <= 0;
+    }
+
     /** A retry or a hedge comes with less than half of {@code tapDeadlineMillis}. Its failure says nothing about the capacity. */
     boolean isRetry(int tapDeadlineMillis) {
         return 2 * request.timeoutMillis() < tapDeadlineMillis;

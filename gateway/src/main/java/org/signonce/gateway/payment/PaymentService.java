@@ -47,6 +47,12 @@ public final class PaymentService {
     public static final Duration MAX_VOTE_AGE = Duration.ofMillis(400);
 
     private static final int MAX_TIMEOUT_MILLIS = 10_000;
+
+    /** A terminal that ignores the advice gets a refusal for overload up to this much later, when it has no time to repeat the tap. */
+    private static final long MAX_REFUSAL_HOLD_MILLIS = 150;
+
+    private static final long REFUSAL_MARGIN_MILLIS = 10;
+
     /** Deadlines within one batch are checked at most this often. */
     private static final long DEADLINE_RESOLUTION_MILLIS = 5;
 
@@ -257,8 +263,20 @@ public final class PaymentService {
                         .threshold(),
                 config.maxBatchSize(),
                 this::collectVotes,
-                attempt -> finishAttempt(
-                        attempt, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED), environment.getMonotonicMillis()));
+                this::refuseForOverload);
+    }
+
+    private void refuseForOverload(PaymentAttempt attempt) {
+        Runnable refuse = () -> finishAttempt(
+                attempt, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED), environment.getMonotonicMillis());
+        long holdMillis = Math.min(
+                MAX_REFUSAL_HOLD_MILLIS,
+                attempt.deadlineMillis - environment.getMonotonicMillis() - REFUSAL_MARGIN_MILLIS);
+        if (attempt.permit.mayIgnoreAdvice() && holdMillis > 0) {
+            environment.schedule(Duration.ofMillis(holdMillis), refuse);
+        } else {
+            refuse.run();
+        }
     }
 
     private void collectVotes(List<PaymentAttempt> admitted) {

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 
@@ -22,6 +23,23 @@ class AdmissionControlTest {
         admission.tryAdmit(arrival, fixture.getNowMillis());
 
         assertThat(admission.getInFlightCount()).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"170, false", "280, true"})
+    void onlyRefusalsOfFirstAttemptsCauseAdvice(int timeoutMillis, boolean advises) {
+        for (int count = 0; count < 1_000; count++) {
+            boolean isRefused = count % 2 == 0;
+            Permit permit = fixture.createPermit(fixture.createMerchant(), 0, isRefused ? timeoutMillis : 300);
+            PaymentOutcome outcome =
+                    isRefused ? PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED) : PaymentOutcome.ACCEPTED;
+            admission.tryAdmit(permit, fixture.getNowMillis());
+            admission.recordOutcome(permit, outcome);
+            admission.release(permit, outcome, fixture.getNowMillis());
+            fixture.runMillis(4);
+        }
+
+        assertThat(admission.getAdmitPercent() < 100).isEqualTo(advises);
     }
 
     @Test

@@ -75,7 +75,7 @@ class CommitteeLoadTest {
 
     /** The peers take 200 ms, so the whole latency exceeds the usable part of the deadline. */
     @ParameterizedTest
-    @CsvSource({"0, true", "20, false"})
+    @CsvSource({"0, true", "6, true", "20, false"})
     void timeAfterTheQuorumLimitsOnlyASaturatedEventLoop(int waitMillis, boolean startsAll) {
         List<List<Permit>> batches = new ArrayList<>();
         for (int index = 0; index < 100; index++) {

@@ -139,6 +139,18 @@ final class OperatorSelector {
         return ranking;
     }
 
+    /** Returns the indexes in {@code subset} in the reverse order of the last ranking. */
+    int[] sortSlowestFirst(MemberSet subset) {
+        int[] indexes = new int[subset.size()];
+        int position = indexes.length;
+        for (int index : ranking) {
+            if (subset.contains(index)) {
+                indexes[--position] = index;
+            }
+        }
+        return indexes;
+    }
+
     private boolean isPreferred(int index) {
         return usualQuorum.contains(index) && members[index].meanLatencyMillis < FAILING_LATENCY_MILLIS;
     }

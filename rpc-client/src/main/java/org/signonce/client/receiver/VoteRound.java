@@ -159,7 +159,10 @@ final class VoteRound<T extends CertificateRequest> {
             OperatorSelector.Selection selection =
                     selector.selectMembers(requiredVotes, excluded, rule.isCompletion(), startNanos);
             BitSet abandoned = table.findAbandonedIndexes();
-            selection.quorum().stream().forEach(member -> askMember(member, batch.getAllIndexes(), abandoned, true));
+            // The requests share one link, and the slowest members decide when the quorum is complete.
+            for (int member : selector.sortSlowestFirst(selection.quorum())) {
+                askMember(member, batch.getAllIndexes(), abandoned, true);
+            }
             selection.probes().stream().forEach(member -> askMember(member, batch.getAllIndexes(), abandoned, false));
             // If too few members answer for a quorum, the others can still complete a refusal.
             scheduleHedge(Duration.ofMillis(2L * context.options.maxHedgeDelayMillis()));

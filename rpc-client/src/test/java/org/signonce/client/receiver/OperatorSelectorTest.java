@@ -80,6 +80,13 @@ class OperatorSelectorTest {
         assertThat(selectQuorum().stream()).containsExactly(2, 3, 4, 5, 6);
     }
 
+    @Test
+    void slowestMembersAreAskedFirst() {
+        runRounds(3_000, member -> member >= 5 ? 150 : 10 + 10 * member);
+
+        assertThat(selector.sortSlowestFirst(selectQuorum())).containsExactly(4, 3, 2, 1, 0);
+    }
+
     private MemberSet selectQuorum() {
         return selector.selectMembers(5, MemberSet.EMPTY, false, nowNanos).quorum();
     }
