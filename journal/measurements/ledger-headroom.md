@@ -38,6 +38,22 @@ After the first run, the primary restarted in 16 s, in a warm JVM. The benchmark
 One run of a whole 11-of-16 network on six cores, at 800 taps a second of which a tenth were aborted, paused the primary for 5 s, cut its power, and paused it for 20 s. Every 10 s from the first fault on had a
 success of 1.0, and nothing stayed unsettled. The checker reported 1,380 late returns. All came from the first minute, before any fault, when 22 cold JVMs overloaded the six cores.
 
+## On three lanes of real machines
+
+With the changes above, three lanes ran at 10,000 taps a second each, and 30 to 70% of the taps failed for reasons outside the ledger. The primaries were 70 to 89% busy, with 4,000 to 10,000 reversals a second each.
+They no longer stayed behind: receipts rose to 8 s for up to a minute, and then fell below a second while the load continued. In those minutes two partitions settled under 700 accepted payments a second, because returns filled
+the backlog of certificates. A third of the loop was prefetching.
+
+| Cause | Change |
+|---|---|
+| A return lies below its retry, so it read its lock's whole leaf, although it only appends to it | It reads the leaf only if that is full |
+| One missing blob repeated the prefetch of the whole command | Only the items that missed are repeated |
+| Memory held the last 16 MiB of the history, which was 3 s, so a return read its reversal from the disk | It holds a 64th of the maximum heap, from 16 to 128 MiB |
+| Waiting receipts checked all their inputs every 4 s, which took 3.6% of the loop | They stop at the first input above a gap |
+
+With `-DfailedPercent=50`, these together lowered the loop's time for a transfer from 21.0 and 25.9 µs to 18.3 and 21.5 µs, in the two warm rounds of one run each. The cold round was worse, 28.6 against 25.3 µs.
+The benchmark has few retries and no delay before a return, so it lacks most of what they remove.
+
 ## What stands in the way
 
 - A failed tap still costs the loop several times as much as an accepted one.
