@@ -505,6 +505,118 @@ paths:
                         reference: {$ref: "#/components/schemas/Hex", description: That of its row in the report.}
                         height: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
+  /v1/offline-policy:
+    get:
+      operationId: getOfflinePolicy
+      summary: Read what a terminal must know before it defers taps
+      description: >-
+        Call it every few seconds while online, and repeat at once while `has_more`. Keep the denied owners of all answers.
+        `docs/offline.md` has the checks that the terminal must then make by itself.
+      parameters:
+        - {name: cursor, in: query, description: "The last `next_cursor`. Another gateway, or a restarted one, lists all owners again.", schema: {type: string}}
+      responses:
+        "200":
+          description: The policy, with up to 1,024 entries of the acquirer's deny list.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time_bound_millis, committee_ids, denied_owners, next_cursor, has_more]
+                additionalProperties: false
+                properties:
+                  time_bound_millis: {type: integer, description: An upper bound on ledger time. Add 1.06 times the time since the request was sent.}
+                  committee_ids: {type: array, items: {type: integer}, description: The committees whose payments the acquirer accepts.}
+                  denied_owners:
+                    type: array
+                    items:
+                      type: object
+                      required: [owner, end_millis]
+                      additionalProperties: false
+                      properties:
+                        owner: {type: string, pattern: "^[0-9a-f]{64}$"}
+                        end_millis: {type: integer, description: The ledger time at which the denial lapses.}
+                  next_cursor: {type: string}
+                  has_more: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/deferred-batches:
+    post:
+      operationId: collectDeferredTaps
+      summary: Collect up to 128 taps that a terminal has deferred
+      description: >-
+        The gateway submits them with the capacity that online taps leave, so allow 10 s for the answer, and keep one request in flight.
+        Repeat a tap until it is `collected` or `lost`. It is paid once however often it is sent. Never reverse it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [payments]
+              additionalProperties: false
+              properties:
+                payments:
+                  type: array
+                  minItems: 1
+                  maxItems: 128
+                  items:
+                    type: object
+                    required: [payment, payment_id]
+                    additionalProperties: false
+                    properties:
+                      payment: {type: string, description: "The wallet's `OfflinePayment` in hexadecimal, which starts with `05`."}
+                      payment_id: {$ref: "#/components/schemas/PaymentId"}
+      responses:
+        "200":
+          description: One result per payment, in the order of the request. A malformed item has an `error`, and fails alone.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                additionalProperties: false
+                properties:
+                  results:
+                    type: array
+                    items:
+                      oneOf:
+                        - {$ref: "#/components/schemas/Error"}
+                        - type: object
+                          required: [tap]
+                          additionalProperties: false
+                          properties:
+                            tap: {$ref: "#/components/schemas/DeferredTap"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/double-spends:
+    get:
+      operationId: listDoubleSpends
+      summary: List the merchant's deferred taps whose owners have signed the coins twice
+      description: Needs the merchant's key. The acquirer keeps its last 16,384 reports, each for 30 days.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: The reports, the newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [double_spends]
+                additionalProperties: false
+                properties:
+                  double_spends:
+                    type: array
+                    items:
+                      type: object
+                      required: [owner, spend_id, payment_id, amount, denied_until_millis, proof]
+                      additionalProperties: false
+                      properties:
+                        owner: {type: string, pattern: "^[0-9a-f]{64}$"}
+                        spend_id: {type: string}
+                        payment_id: {$ref: "#/components/schemas/PaymentId"}
+                        amount: {type: integer}
+                        denied_until_millis: {type: integer}
+                        proof: {type: string, description: "A `DoubleSpendProof` in hexadecimal, for `signonce gate verify-proof`."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/committees:
     get:
       operationId: listCommittees
@@ -645,6 +757,20 @@ components:
         payment_id: {$ref: "#/components/schemas/PaymentId"}
         order_reference: {$ref: "#/components/schemas/Text"}
         refund_id: {$ref: "#/components/schemas/Text"}
+    DeferredTap:
+      type: object
+      required: [status, payment_id, amount]
+      additionalProperties: false
+      properties:
+        status:
+          enum: [collected, pending, lost]
+          description: "`collected` is an acceptance, and `lost` is final. Repeat a `pending` tap with backoff."
+        payment_id: {$ref: "#/components/schemas/PaymentId"}
+        amount: {type: integer}
+        code: {type: string, description: "The refusal code that says why it is not collected, if there is one."}
+        proof:
+          type: string
+          description: A `DoubleSpendProof` in hexadecimal. A tap that is lost to a `conflict` without one was released by its owner.
     Committee:
       type: object
       required: [id, state, threshold, size, collusion_threshold, tolerated_failures, min_bond_cover, members]

@@ -32,6 +32,7 @@ and mark the entries that it supersedes.
 - [Connections behind a NAT, and host names](decisions/connections-behind-a-nat.md)
 - [Web console](decisions/console.md)
 - [Default committees](decisions/default-committees.md)
+- [Deferred taps](decisions/deferred-taps.md)
 - [Payment IDs and claims in a group](decisions/duplicate-payment-ids.md). **Superseded in part** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [Reversals from before the marks](decisions/early-reversals.md)
 - [Evidence with a node down](decisions/evidence-with-a-node-down.md)

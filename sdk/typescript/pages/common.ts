@@ -6,7 +6,8 @@ import { describeError, UserError } from "./errors.js";
 type PageConfig = { gateway_urls: string[]; acquirer?: string; top_up_url?: string };
 /** `code` is an encoded invoice or payment. A result repeats the code of its payment. */
 export type TapMessage =
-  { kind: "invoice" | "payment"; code: string } | { kind: "result"; code: string; isAccepted: boolean };
+  | { kind: "invoice" | "payment"; code: string }
+  | { kind: "result"; code: string; isAccepted: boolean; isDeferred?: boolean };
 
 /** The wallet page's release delay. A till takes longer to scan a code than a gate takes to read a tap. */
 export const CODE_LIFETIME_MILLIS = 60_000;

@@ -11,6 +11,8 @@ function describeRefusal({ code }: WalletError): string {
       return "Too little money can pay now. Go online, and try again in a moment.";
     case "payment_id_reused":
       return "That request is already paid. To pay again, ask for a new one.";
+    case "consent_refused":
+      return "The till is offline, and this wallet must go online before it can pay there.";
     case "no_committee":
       return "Too few of the network’s operators answer. Try again later.";
     case "unknown_committee":

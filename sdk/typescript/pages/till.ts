@@ -7,6 +7,8 @@ import {
   getHoldSeconds,
   type Invoice,
   invoiceCodec,
+  type OfflinePayment,
+  offlinePaymentCodec,
   type Payment,
   paymentCodec,
   type RefusalCode,
@@ -37,6 +39,7 @@ import {
 import { NETWORK_FAILURE_TEXT, UserError } from "./errors.js";
 import { holdRequest } from "./open-requests.js";
 import { HoldList } from "./till-holds.js";
+import { OFFLINE_REFUSAL_TEXTS, OfflinePanel } from "./till-offline.js";
 
 const API_KEY_ITEM = "signonce/till/apiKey";
 const RECENT_TAPS_NAME = "recent-taps";
@@ -45,6 +48,7 @@ const TAP_TIMEOUT_MILLIS = 10_000;
 const KEY_CHECK_TIMEOUT_MILLIS = 3_000;
 const KEY_CHECK_INTERVAL_MILLIS = 10_000;
 const INVALID_KEY_TEXT = "That API key is not valid. Copy it again, or ask your acquirer for a new one.";
+const OFFLINE_RENDER_INTERVAL_MILLIS = 500;
 const CAUSE_TIMEOUT_MILLIS = 2_000;
 const CONFLICT_TEXTS: Record<CoinUse, string> = {
   released:
@@ -54,6 +58,11 @@ const CONFLICT_TEXTS: Record<CoinUse, string> = {
 };
 
 let isSignedOut = false;
+
+/** The first byte of an offline payment is 5. */
+function isOfflineCode(code: string): boolean {
+  return code.startsWith("05");
+}
 
 function describeFailure(outcome: TapOutcome, coinUse: CoinUse): string {
   switch (outcome.kind === "refused" ? outcome.code : outcome.kind) {
@@ -131,6 +140,9 @@ type RecentTaps = { lastRequest?: TapReference; lastSale?: TapReference };
 class TillPage {
   readonly #recentTaps: RecentTaps;
   readonly #holds: HoldList;
+  readonly #offline: OfflinePanel;
+  /** The state of `lastSale` in the terminal's store, which changes by itself while it is `deferred`. */
+  #saleState: TapRecord["state"] | undefined;
   #invoice: Invoice | undefined;
   #releaseRequest = () => {};
   #isBusy = false;
@@ -143,10 +155,13 @@ class TillPage {
   ) {
     this.#recentTaps = recentTaps;
     this.#holds = new HoldList(terminal, database, RECENT_TAPS_NAME);
+    this.#offline = new OfflinePanel(terminal, `${database.name}/offline-limits`);
   }
 
   async start(): Promise<void> {
     await this.#showLastOutcome();
+    this.#offline.start();
+    await this.#followDeferredTaps();
     await this.#holds.start();
     handleForm("#charge", (getField) =>
       this.#requestPayment(parseAmount(getField("amount")), Number(getField("hold-seconds"))),
@@ -181,8 +196,15 @@ class TillPage {
 
   async #requestPayment(amount: bigint, holdSeconds: number): Promise<void> {
     if (!(await this.terminal.requestPersistentStorage())) return this.#showSections();
-    if (!this.terminal.hasCapacity()) throw new UserError("The network is busy or unreachable. Try again in a moment.");
-    const invoice = holdSeconds > 0 ? this.terminal.beginHold(amount, holdSeconds) : this.terminal.beginTap(amount);
+    const { isOffline, hasPolicy } = this.terminal.getOfflineStatus();
+    if (holdSeconds > 0 && isOffline && hasPolicy)
+      throw new UserError("The till is offline, and takes a hold only online.");
+    const beginTap = () =>
+      holdSeconds > 0 ? this.terminal.beginHold(amount, holdSeconds) : this.terminal.beginTap(amount);
+    const invoice = this.terminal.hasCapacity() ? beginTap() : undefined;
+    const outageText = invoice?.consentEndMillis === undefined ? this.#offline.explainOutage(amount) : undefined;
+    if (invoice === undefined || outageText !== undefined)
+      throw new UserError(outageText ?? "The network is busy or unreachable. Try again in a moment.");
     await this.#saveRecentTaps({
       lastRequest: { nonce: invoice.paymentId.nonce, amount: String(amount), timeMillis: Date.now() },
     });
@@ -206,7 +228,8 @@ class TillPage {
 
   async #takePayment(code: string): Promise<void> {
     if (this.#isBusy) return;
-    const payment = decodeCode(paymentCodec, code, "payment code");
+    const offline = isOfflineCode(code) ? decodeCode(offlinePaymentCodec, code, "payment code") : undefined;
+    const payment = offline?.payment ?? decodeCode(paymentCodec, code, "payment code");
     const invoice = this.#invoice;
     // A late or repeated code changes no outcome, so the status keeps that of the last request.
     if (invoice === undefined) return this.#showLastOutcome();
@@ -214,6 +237,7 @@ class TillPage {
       throw new UserError("That code pays another request. Let the customer scan this one.");
     this.#closeInvoice();
     await this.#runExclusively("Checking the payment…", async () => {
+      if (offline !== undefined) return this.#deferPayment(invoice, offline, code);
       if (getHoldSeconds(invoice.paymentId) > 0) await this.#holds.addHold(invoice.paymentId.nonce, invoice.amount);
       const outcome = await this.terminal.submit(invoice, payment, { timeoutMillis: TAP_TIMEOUT_MILLIS });
       sendTapMessage({ kind: "result", code, isAccepted: outcome.kind === "accepted" });
@@ -227,6 +251,31 @@ class TillPage {
       }
       await this.#showLastOutcome();
     });
+  }
+
+  async #deferPayment(invoice: Invoice, payment: OfflinePayment, code: string): Promise<void> {
+    const outcome = await this.terminal.defer(invoice, payment);
+    sendTapMessage({ kind: "result", code, isAccepted: false, isDeferred: outcome.kind === "deferred" });
+    if (outcome.kind === "refused") throw new UserError(`Not paid. ${OFFLINE_REFUSAL_TEXTS[outcome.code]}`);
+    await this.#showLastOutcome();
+  }
+
+  /** Shows the collection or the loss of the last sale, unless the status is about something else by then. */
+  async #followDeferredTaps(): Promise<void> {
+    if (isSignedOut) return;
+    await this.#offline.render();
+    const sale = this.#recentTaps.lastSale;
+    const state =
+      sale && (this.#saleState ?? "deferred") === "deferred" ? (await this.#getTap(sale))?.state : undefined;
+    if (state !== undefined && sale === this.#recentTaps.lastSale && state !== this.#saleState) {
+      this.#saleState = state;
+      if (getElement("#status").textContent?.startsWith("Deferred")) await this.#showLastOutcome();
+      this.#showSections();
+    }
+    setTimeout(
+      () => this.#followDeferredTaps().catch((error) => isSignedOut || showError(error)),
+      OFFLINE_RENDER_INTERVAL_MILLIS,
+    );
   }
 
   async #refundLastSale(): Promise<void> {
@@ -272,13 +321,18 @@ class TillPage {
     const tap = await this.#getTap(request);
     if (request !== this.#recentTaps.lastRequest) return;
     const amount = formatAmount(BigInt(request.amount));
-    if (tap?.state !== "accepted") return showStatus(`Not paid. Request the ${amount} again.`, "failure");
+    if (tap === undefined || tap.state === "pending" || tap.state === "reversed")
+      return showStatus(`Not paid. Request the ${amount} again.`, "failure");
     if (getHoldSeconds(request) > 0) {
       await this.#holds.render();
       return showStatus(`Accepted a hold of ${amount}`, "success");
     }
     // This follows from the last request, so it needs no write that could fail.
     if (this.#recentTaps.lastSale?.nonce !== request.nonce) this.#recentTaps.lastSale = request;
+    this.#saleState = tap.state;
+    if (tap.state === "deferred")
+      return showStatus(`Deferred ${amount}. It is not paid yet: the till collects it once it is online.`);
+    if (tap.state === "lost") return showStatus(`Lost ${amount}. That offline payment cannot be collected.`, "failure");
     showStatus(`${this.#recentTaps.lastSale?.refund === "confirmed" ? "Refunded" : "Paid"} ${amount}`, "success");
   }
 
@@ -289,15 +343,18 @@ class TillPage {
     setText("#last-id", this.#describeId(sale));
     setVisible("#storage", isIdle && !this.terminal.isStoragePersistent);
     setVisible("#sale", isIdle && this.terminal.isStoragePersistent);
+    setVisible("#offline-settings", isIdle);
     setVisible("#invoice", this.#invoice !== undefined);
     setVisible("#last-sale", isIdle && sale !== undefined);
     if (sale === undefined) return;
-    const state = { none: "paid", requested: "refund not confirmed", confirmed: "refunded" }[sale.refund ?? "none"];
+    const isUnpaid = this.#saleState === "deferred" || this.#saleState === "lost";
+    const paidState = { none: "paid", requested: "refund not confirmed", confirmed: "refunded" }[sale.refund ?? "none"];
+    const state = isUnpaid ? this.#saleState : paidState;
     setText(
       "#last-amount",
       `${formatAmount(BigInt(sale.amount))}, ${state} (${new Date(sale.timeMillis).toLocaleString()})`,
     );
-    setVisible("#refund", this.canRefund && sale.refund !== "confirmed");
+    setVisible("#refund", this.canRefund && !isUnpaid && sale.refund !== "confirmed");
   }
 
   #describeId(tap: TapReference | undefined): string {

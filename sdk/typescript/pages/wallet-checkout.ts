@@ -7,6 +7,8 @@ import {
   type HistoryEntry,
   type Invoice,
   invoiceCodec,
+  offlinePaymentCodec,
+  type Payment,
   paymentCodec,
   type Wallet,
 } from "@signonce/sdk";
@@ -29,7 +31,7 @@ import {
 } from "./common.js";
 import { UserError } from "./errors.js";
 import { awaitDrop } from "./open-requests.js";
-import { abbreviateKey, formatDuration } from "./wallet-view.js";
+import { abbreviateKey, formatDuration, formatTime } from "./wallet-view.js";
 
 const REQUEST_ITEM = "signonce-page/request";
 /** A till on another device cannot tell the wallet that it has dropped a request. */
@@ -40,6 +42,19 @@ type ScannedRequest = { code: string; scannedAtMillis: number; isSigned: boolean
 
 function decodeInvoice(code: string): Invoice {
   return decodeCode(invoiceCodec, code, "payment request");
+}
+
+/** `code` is what the till scans. */
+async function signInvoice(
+  wallet: Wallet,
+  invoice: Invoice,
+): Promise<{ payment: Payment; code: string; consentEndMillis?: bigint }> {
+  if (invoice.consentEndMillis === undefined) {
+    const payment = await wallet.pay(invoice);
+    return { payment, code: formatHex(encode(paymentCodec, payment)) };
+  }
+  const offline = await wallet.payOffline(invoice);
+  return { ...offline, code: formatHex(encode(offlinePaymentCodec, offline)) };
 }
 
 function saveRequest(request: ScannedRequest): ScannedRequest {
@@ -108,7 +123,7 @@ export class Checkout {
     }
   }
 
-  #finishPayment(text: string, style: "success" | "failure"): void {
+  #finishPayment(text: string, style: "success" | "failure" | "muted"): void {
     this.#payment = undefined;
     if (this.#request?.isSigned) this.#closeRequest();
     showStatus(text, style);
@@ -122,6 +137,8 @@ export class Checkout {
     if (message.kind === "invoice") this.#showRequest(createRequest(message.code));
     if (message.kind !== "result" || message.code !== this.#payment?.code) return;
     if (message.isAccepted) this.#finishPayment(this.#payment.isHold ? "The amount is on hold" : "Paid", "success");
+    else if (message.isDeferred)
+      this.#finishPayment("The till has taken the payment offline, and collects it later.", "muted");
     else this.#finishPayment("The payment has failed. Its money returns to this wallet by itself.", "failure");
   }
 
@@ -135,6 +152,7 @@ export class Checkout {
     const holdSeconds = getHoldSeconds(invoice.paymentId);
     const holdText = `. This is a hold: the merchant charges at most this amount within ${formatDuration(holdSeconds)}, and the rest returns.`;
     setText("#invoice-payee", `To merchant ${abbreviateKey(invoice.payee)}${holdSeconds > 0 ? holdText : ""}`);
+    setVisible("#invoice-offline", invoice.consentEndMillis !== undefined);
     setVisible("#payment", false);
     setVisible("#invoice", true);
     scrollTo(0, 0);
@@ -170,17 +188,23 @@ export class Checkout {
   /** The wallet returns the same payment for a request that it has signed, and needs no funds for that. */
   async #signRequest(request: ScannedRequest): Promise<{ spendId: Hex; code: string }> {
     const invoice = decodeInvoice(request.code);
-    const payment = await this.wallet.pay(invoice).catch((error) => {
+    const { payment, code, consentEndMillis } = await signInvoice(this.wallet, invoice).catch((error) => {
       if (error.code === "insufficient_funds") requireFunds(this.wallet, invoice.amount);
       throw error;
     });
-    const code = formatHex(encode(paymentCodec, payment));
     const signed = { spendId: computeSpendId(this.wallet.network.networkId, payment.signedSpend.spend), code };
     if (this.#request !== request) return signed;
     this.#payment = { ...signed, isHold: getHoldSeconds(invoice.paymentId) > 0 };
     saveRequest(Object.assign(request, { isSigned: true }));
     getElement<HTMLInputElement>("#payment-code").value = code;
     setText("#payment-id", `Payment ID\n${formatPaymentId(invoice.paymentId)}`);
+    setText(
+      "#payment-consent",
+      consentEndMillis === undefined
+        ? ""
+        : `The till is offline. The wallet keeps this money for it until ${formatTime(Number(consentEndMillis))}, and takes it back then unless the till has collected it.`,
+    );
+    setVisible("#payment-lifetime", consentEndMillis === undefined);
     // Upper case selects the denser alphanumeric mode.
     drawQrCode("#payment-qr", code.toUpperCase());
     setVisible("#invoice", false);

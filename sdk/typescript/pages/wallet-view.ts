@@ -76,10 +76,12 @@ export function renderBalance(balance: Balance, entries: readonly HistoryEntry[]
   // A part of a failed payment can return before the rest.
   if (returningAmount > unsettled) returningAmount = unsettled;
   const openHolds = entries.filter(({ hold, status }) => hold?.state === "open" && status === "completed");
+  const deferredAmount = sumAmounts(entries.filter(({ deferredUntilMillis }) => deferredUntilMillis !== undefined));
   const details: [bigint, string][] = [
     [sumAmounts(openHolds), "is on hold."],
     [pending + account, "is on its way to this wallet."],
-    [unsettled - returningAmount, "is being paid, and returns if the payment fails."],
+    [unsettled - returningAmount - deferredAmount, "is being paid, and returns if the payment fails."],
+    [deferredAmount, "is kept for an offline till, and returns unless that till collects it."],
     [returningAmount, "is returning from a failed payment."],
     [awaitingReclaim, "returns by itself when its lock ends."],
   ];
@@ -88,8 +90,11 @@ export function renderBalance(balance: Balance, entries: readonly HistoryEntry[]
   setText("#balance-details", sentences.join(" "));
 }
 
-function describeState({ status, isReturning, isFromOtherDevice, timeMillis }: HistoryEntry): string {
+function describeState(entry: HistoryEntry): string {
+  const { status, isReturning, isFromOtherDevice, timeMillis, deferredUntilMillis } = entry;
   const time = formatTime(timeMillis);
+  if (deferredUntilMillis !== undefined)
+    return `${time} · offline till, not collected yet, kept until ${formatTime(Number(deferredUntilMillis))}`;
   if (status === "failed") return `${time} · ${isReturning ? "failed, the money is returning" : "not charged"}`;
   if (status === "pending") return `${time} · pending`;
   return isFromOtherDevice ? `On another device with this wallet’s recovery code · seen ${time}` : time;

@@ -87,7 +87,11 @@ export type PaymentRequest = {
 export type ReleaseOrder = { provenLock: ProvenLock; offset: bigint; amount: bigint; signature: Hex };
 export type Refund = { spend: Spend; refundId: bigint; amount: bigint };
 
-const credentialCodec = struct<Credential>({ merchant: keyCodec, terminalId: optional(varint), token: hashCodec });
+export const credentialCodec = struct<Credential>({
+  merchant: keyCodec,
+  terminalId: optional(varint),
+  token: hashCodec,
+});
 const refusedCodec = struct({ code: refusalCodeCodec });
 
 export const paymentOutcomeCodec = union<

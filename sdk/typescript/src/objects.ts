@@ -37,8 +37,8 @@ export type PaymentId = { terminalId: bigint; nonce: Hex };
 export type Spend = { owner: Hex; committeeId: number; inputs: readonly Input[]; payee: Payee; paymentId: PaymentId };
 export type SignedSpend = { spend: Spend; signature: Hex };
 export type Payment = { signedSpend: SignedSpend; locks: readonly ProvenLock[] };
-/** What a terminal asks a wallet to sign. */
-export type Invoice = { payee: Hex; amount: bigint; paymentId: PaymentId };
+/** What a terminal asks a wallet to sign. An offline terminal also asks it to keep the coins until the ledger time `consentEndMillis`. */
+export type Invoice = { payee: Hex; amount: bigint; paymentId: PaymentId; consentEndMillis?: bigint };
 
 export const committeeIdCodec = boundedVarint(2 ** 24 - 1);
 export const amountCodec = constrain(varint, (amount) => amount > 0n, "an amount must be positive");
@@ -140,13 +140,27 @@ export const spendCodec = prefixed(
 
 export const signedSpendCodec = struct<SignedSpend>({ spend: spendCodec, signature: signatureCodec });
 
-export const invoiceCodec = prefixed(
-  1,
-  struct<Invoice>({ payee: keyCodec, amount: amountCodec, paymentId: paymentIdCodec }),
-);
+const OFFLINE_INVOICE_TAG = 5;
+const invoiceFields = { payee: keyCodec, amount: amountCodec, paymentId: paymentIdCodec };
+const onlineInvoiceCodec: Codec<Invoice> = prefixed(1, struct(invoiceFields));
+const offlineInvoiceCodec = prefixed(OFFLINE_INVOICE_TAG, struct({ ...invoiceFields, consentEndMillis: amountCodec }));
+
+export const invoiceCodec: Codec<Invoice> = {
+  write({ consentEndMillis, ...invoice }, chunks) {
+    if (consentEndMillis === undefined) onlineInvoiceCodec.write(invoice, chunks);
+    else offlineInvoiceCodec.write({ ...invoice, consentEndMillis }, chunks);
+  },
+  read: (reader) => (reader.peekByte() === OFFLINE_INVOICE_TAG ? offlineInvoiceCodec : onlineInvoiceCodec).read(reader),
+};
 
 export function sumAmounts(items: readonly { amount: bigint }[]): bigint {
   return items.reduce((sum, item) => sum + item.amount, 0n);
+}
+
+export function hasOverlap(first: readonly Input[], second: readonly Input[]): boolean {
+  return first.some((a) =>
+    second.some((b) => a.lockId === b.lockId && a.offset < b.offset + b.amount && b.offset < a.offset + a.amount),
+  );
 }
 
 export function computeLockId(networkId: Hex, lock: Lock): Hex {

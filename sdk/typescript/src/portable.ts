@@ -1,6 +1,17 @@
 export { type Challenge, type ChallengeResponse, challengeCodec, challengeResponseCodec } from "./challenge.js";
 export { type Codec, decode, EncodingError, encode, formatHex, type Hex, parseHex } from "./codec.js";
 export { verifySignature } from "./crypto.js";
+export type { DeferralOutcome, OfflineLimits, OfflineRefusal, OfflineStatus } from "./deferred-gate.js";
+export {
+  type DeferredOutcome,
+  type DeferredTap,
+  type DoubleSpendProof,
+  doubleSpendProofCodec,
+  type OfflinePayment,
+  offlinePaymentCodec,
+  verifyConsent,
+  verifyDoubleSpend,
+} from "./deferred-objects.js";
 export type { CoinUse, Refund, SettlementOutcome } from "./gateway.js";
 export { type Capture, getHoldSeconds, type HoldState } from "./holds.js";
 export { HttpsTransport, type TransportOptions } from "./https-transport.js";

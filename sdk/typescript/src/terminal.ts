@@ -4,6 +4,15 @@ import { type Challenge, type ChallengeResponse, verifyChallenge } from "./chall
 import { bool, decode, encode, enumeration, fixedHex, type Hex, prefixed, string, struct } from "./codec.js";
 import { generateHex } from "./crypto.js";
 import {
+  type DeferralOutcome,
+  needsReversal,
+  OfflineGate,
+  type OfflineLimits,
+  type OfflineStatus,
+  validateLimits,
+} from "./deferred-gate.js";
+import { type DeferredTap, type OfflinePayment, offlinePaymentCodec } from "./deferred-objects.js";
+import {
   type CoinUse,
   type Credential,
   GatewayClient,
@@ -61,12 +70,18 @@ const DEFAULT_CALL_TIMEOUT_MILLIS = 30_000;
 
 /** After `refused` or `timed_out` the shopper's net debit is zero, and a retry is a new tap. */
 export type TapOutcome = Exclude<PaymentOutcome, { kind: "pending" }>;
-export type TapRecord = { state: "pending" | "accepted" | "reversed"; spend: Spend };
+/** A `deferred` tap becomes `accepted` when it is collected, or else `lost`. */
+export type TapRecord = { state: "pending" | "accepted" | "reversed" | "deferred" | "lost"; spend: Spend };
 
 export type TerminalOptions = GatewayOptions &
   TransportOptions & {
     /** Required with a merchant's own API key, which names no terminal. */
     terminalId?: bigint;
+    /**
+     * Off by default. Deferred taps admit shoppers during an outage, at the merchant's risk of these limits, so set them only
+     * where a closed gate costs more. See journal/decisions/deferred-taps.md.
+     */
+    offlineLimits?: OfflineLimits;
   };
 
 export type SubmitOptions = {
@@ -79,7 +94,7 @@ export type SubmitOptions = {
 };
 
 const tapRecordCodec = struct<TapRecord>({
-  state: enumeration(0, ["pending", "accepted", "reversed"]),
+  state: enumeration(0, ["pending", "accepted", "reversed", "deferred", "lost"]),
   spend: spendCodec,
 });
 
@@ -94,6 +109,12 @@ function replaceIntent({ signedSpend: { spend } }: Payment, state: TapRecord["st
     { key: SEEDS_PREFIX + nonce },
     { key: OUTCOME_PREFIX + nonce, value: encode(tapRecordCodec, { state, spend }) },
   ];
+}
+
+function recordCollection({ payment, outcome }: DeferredTap): Change {
+  const { spend } = payment.payment.signedSpend;
+  const state = outcome.status === "collected" ? "accepted" : "lost";
+  return { key: OUTCOME_PREFIX + spend.paymentId.nonce, value: encode(tapRecordCodec, { state, spend }) };
 }
 
 /** Copies the backup's outcomes into a store that has none, and so replaces an evicted one. Returns the time for its clock. */
@@ -131,13 +152,14 @@ export class Terminal {
   readonly #gateways: GatewayClient;
   readonly #credential: Credential;
   readonly #reversals: ReversalQueue;
+  readonly #offline: OfflineGate;
   readonly #successors: SuccessorNonces;
   readonly #acceptances: AcceptanceRecorder;
   /** The intents that an earlier process left undecided, until the ledger has been searched for their successors. */
   readonly #undecidedIntents = new Map<Payment, Seeds>();
   readonly #openInvoices = new WeakSet<Invoice>();
   readonly #incrementedHolds = new WeakMap<Invoice, Spend>();
-  readonly #activeTaps = new Set<Promise<TapOutcome>>();
+  readonly #activeTaps = new Set<Promise<unknown>>();
   #lastPruneMillis = Number.NEGATIVE_INFINITY;
   #isClosed = false;
   #isStoragePersistent = false;
@@ -150,7 +172,9 @@ export class Terminal {
     outcomeBackup: Pick<EvictionBackup, "set"> | undefined,
     clock: UptimeClock,
     gateways: GatewayClient,
+    offline: OfflineGate,
   ) {
+    this.#offline = offline;
     this.#credential = credential;
     this.#store = store;
     this.#backup = backup;
@@ -187,6 +211,7 @@ export class Terminal {
         `terminalId=${options.terminalId} does not fit an apiKey of terminal=${credential.terminalId ?? "merchant"}`,
       );
     }
+    if (options.offlineLimits !== undefined) validateLimits(options.offlineLimits);
     const acquirer = options.acquirer ?? network.getOnlyAcquirer();
     const gateways = new GatewayClient(network, createTransport(network, options), { ...options, acquirer });
     const identity = `format 1, terminal ${terminalId} of merchant ${credential.merchant} on network ${network.networkId}`;
@@ -194,7 +219,8 @@ export class Terminal {
     const outcomeBackup = platform.openOutcomeBackup?.(`${location}/${identity}`);
     const clock = await UptimeClock.load(store, await restoreOutcomes(store, outcomeBackup?.readAll() ?? []));
     const backup = platform.openEvictionBackup?.(`${location}/${identity}`);
-    const terminal = new Terminal(terminalId, credential, store, backup, outcomeBackup, clock, gateways);
+    const offline = await OfflineGate.open(store, gateways, credential, recordCollection);
+    const terminal = new Terminal(terminalId, credential, store, backup, outcomeBackup, clock, gateways, offline);
     await store.write(
       ...(backup?.readAll() ?? []).map((value) => ({
         key: INTENT_PREFIX + decode(paymentCodec, value).signedSpend.spend.paymentId.nonce,
@@ -213,6 +239,7 @@ export class Terminal {
       terminal.#reversals.failure = error;
     });
     await terminal.requestPersistentStorage();
+    offline.setLimits(options.offlineLimits);
     return terminal;
   }
 
@@ -239,18 +266,23 @@ export class Terminal {
   /**
    * Returns false if the next shopper should be asked to tap again, because the gateways are overloaded or silent.
    * Ask once before each `beginTap`: a tap that is refused there needs no signature, request or reversal.
-   * It is also false without `isStoragePersistent`.
+   * It is also false without `isStoragePersistent`. An offline terminal has capacity while it can defer taps.
    */
   hasCapacity(): boolean {
-    return this.#isStoragePersistent && this.#hasMemory() && this.#gateways.tryAdmitTap();
+    return (
+      this.#isStoragePersistent && this.#hasMemory() && (this.#offline.canDefer(1n) || this.#gateways.tryAdmitTap())
+    );
   }
 
-  /** Returns an invoice that `submit` takes once, and only from this `Terminal` object. Requires `isStoragePersistent`. */
+  /**
+   * Returns an invoice that is taken once, and only by this `Terminal` object. Requires `isStoragePersistent`. If no gateway answers
+   * and the offline limits allow `amount`, it has `consentEndMillis`, and its payment goes to `defer` instead of `submit`.
+   */
   beginTap(amount: bigint): Invoice {
     return this.#issueInvoice(amount, 0);
   }
 
-  /** Like `beginTap`, for a hold. Keep the accepted payment's spend for `capture`. What is not captured in time returns. */
+  /** Like `beginTap`, for a hold, which is never deferred. Keep the accepted payment's spend for `capture`. What is not captured in time returns. */
   beginHold(amount: bigint, durationSeconds: number): Invoice {
     requireHoldSeconds(durationSeconds);
     return this.#issueInvoice(amount, durationSeconds);
@@ -295,7 +327,9 @@ export class Terminal {
       terminalId: this.terminalId,
       nonce: this.#successors.createNonce(this.#createHomeFilter(), holdSeconds),
     });
-    const invoice = Object.freeze({ payee: this.#credential.merchant, amount, paymentId });
+    const consentEndMillis = holdSeconds > 0 ? undefined : this.#offline.computeConsentEnd(amount);
+    const consent = consentEndMillis === undefined ? {} : { consentEndMillis };
+    const invoice = Object.freeze({ payee: this.#credential.merchant, amount, paymentId, ...consent });
     encode(invoiceCodec, invoice);
     this.#openInvoices.add(invoice);
     return invoice;
@@ -320,11 +354,53 @@ export class Terminal {
     return tap.finally(() => this.#activeTaps.delete(tap));
   }
 
+  /**
+   * Decides a tap whose invoice has `consentEndMillis`, without the network. The store then holds a deferred tap or a reversal, never
+   * both. The terminal collects a deferred tap in the background, also after a restart. Throws like `submit`.
+   */
+  async defer(invoice: Invoice, payment: OfflinePayment): Promise<DeferralOutcome> {
+    if (this.#isClosed) throw new Error("the terminal is closed");
+    const copy = decode(offlinePaymentCodec, encode(offlinePaymentCodec, payment));
+    const isOpen = this.#openInvoices.delete(invoice) && invoice.consentEndMillis !== undefined;
+    if (!isOpen || findMismatch(invoice, copy.payment.signedSpend.spend) !== undefined)
+      return { kind: "refused", code: "wrong_invoice" };
+    const tap = this.#decideOfflineTap(copy);
+    this.#activeTaps.add(tap);
+    return tap.finally(() => this.#activeTaps.delete(tap));
+  }
+
+  /** Replaces the option `offlineLimits`. Without limits, the terminal still collects what it has deferred. */
+  setOfflineLimits(limits: OfflineLimits | undefined): void {
+    if (this.#isClosed) throw new Error("the terminal is closed");
+    this.#offline.setLimits(limits);
+  }
+
+  getOfflineStatus(): OfflineStatus {
+    return this.#offline.getStatus();
+  }
+
+  /** Returns the last 1,000 lost taps, the oldest first, and then the uncollected ones. */
+  listDeferredTaps(): Promise<DeferredTap[]> {
+    return this.#offline.listTaps();
+  }
+
+  /** Resolves when every deferred tap is collected, lost or blocked. */
+  async awaitCollections(timeoutMillis = DEFAULT_CALL_TIMEOUT_MILLIS): Promise<void> {
+    await retryUntil("the collection of the deferred taps", new Deadline(timeoutMillis), async () => {
+      if (this.#offline.failure !== undefined) throw this.#offline.failure;
+      const { pendingCount, blockedCount } = this.getOfflineStatus();
+      return pendingCount === blockedCount ? true : undefined;
+    });
+    await this.#store.write();
+  }
+
   /** Returns what the store holds about a tap of the last 30 days, or `undefined` if its payment was never sent. */
   async getTap({ terminalId, nonce }: PaymentId): Promise<TapRecord | undefined> {
     if (terminalId !== this.terminalId) return undefined;
     const intent = await this.#store.read(INTENT_PREFIX + nonce, paymentCodec);
     if (intent !== undefined) return { state: "pending", spend: intent.signedSpend.spend };
+    const deferredSpend = await this.#offline.findPendingSpend(nonce);
+    if (deferredSpend !== undefined) return { state: "deferred", spend: deferredSpend };
     const record = await this.#store.read(OUTCOME_PREFIX + nonce, tapRecordCodec);
     const timePrefix = formatNoncePrefix(parseNonceTime(nonce));
     if (record === undefined && timePrefix < ((await this.#store.read(EVICTION_KEY, evictionCodec)) ?? "")) {
@@ -367,6 +443,7 @@ export class Terminal {
     this.#isClosed = true;
     await Promise.allSettled(this.#activeTaps);
     this.#reversals.stop();
+    this.#offline.stop();
     await this.#acceptances.close();
     this.#gateways.router.stop();
     this.#gateways.transport.close();
@@ -385,6 +462,20 @@ export class Terminal {
   #queueReversal(payment: Payment): void {
     this.#reversals.add(payment);
     this.#backup?.set(payment.signedSpend.spend.paymentId.nonce, encode(paymentCodec, payment));
+  }
+
+  async #decideOfflineTap(offline: OfflinePayment): Promise<DeferralOutcome> {
+    if (platform.persistence) this.#isStoragePersistent = await platform.persistence.isGranted();
+    if (!this.#isStoragePersistent) throw createPersistenceError("this terminal takes no taps");
+    const code = await this.#offline.deferTap(offline, this.#clock.createChange());
+    if (code === undefined) return { kind: "deferred" };
+    if (needsReversal(code) && this.#hasMemory()) {
+      const { payment } = offline;
+      const key = INTENT_PREFIX + payment.signedSpend.spend.paymentId.nonce;
+      await this.#store.write({ key, value: encode(paymentCodec, payment) }, this.#clock.createChange());
+      this.#queueReversal(payment);
+    }
+    return { kind: "refused", code };
   }
 
   async #decideTap(
@@ -416,6 +507,7 @@ export class Terminal {
     let outcome: PaymentOutcome | undefined;
     try {
       outcome = await this.#gateways.submitPayment(request, deadline);
+      this.#offline.recordOnlineTap(payment, outcome);
     } finally {
       if (outcome?.kind !== "accepted") {
         this.#successors.recordFailure(seeds);

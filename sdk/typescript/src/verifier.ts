@@ -5,7 +5,7 @@ import {
   type Committee,
   computeLockId,
   computeSpendId,
-  type Input,
+  hasOverlap,
   type LockProof,
   matchesInput,
   type Payment,
@@ -108,12 +108,6 @@ export function verifyBundle({ networkId, committees }: TrustAnchors, bundle: Bu
 export function verifyCertificate(anchors: TrustAnchors, certificate: Certificate): CertificateVerdict {
   encode(certificateCodec, certificate);
   return verifyBundle(anchors, certificate)[0] as CertificateVerdict;
-}
-
-function hasOverlap(first: readonly Input[], second: readonly Input[]): boolean {
-  return first.some((a) =>
-    second.some((b) => a.lockId === b.lockId && a.offset < b.offset + b.amount && b.offset < a.offset + a.amount),
-  );
 }
 
 function hasContradiction(networkId: Hex, evidence: Evidence, operator: Hex, spendIds: readonly Hex[]): boolean {

@@ -32,12 +32,17 @@ export type Balance = {
 };
 
 /** Money that cannot pay yet. `expectedMillis` is the longest usual wait from now, if one is known. */
-export type Wait = { reason: "confirmation" | "settlement" | "fallback_time"; amount: bigint; expectedMillis?: number };
+export type Wait = {
+  reason: "confirmation" | "settlement" | "fallback_time" | "deferred_tap";
+  amount: bigint;
+  expectedMillis?: number;
+};
 
 const WAIT_DESCRIPTIONS = {
   confirmation: "is on its way",
   settlement: "returns if its payments fail",
   fallback_time: "has expired and returns by itself",
+  deferred_tap: "is kept for an offline terminal, which collects it or lets it return",
 };
 
 /** A growing set of coins, which assigns each coin to the first range that contains it. It starts with the settled ones. */
@@ -101,6 +106,21 @@ export function listReturningIds(networkId: Hex, state: WalletState): Set<Hex> {
     spends.flatMap((spend) => {
       const id = computeSpendId(networkId, spend);
       return state.history.findEntry(id)?.status === "failed" && sumUnspentCoins(state, spend) > 0n ? id : [];
+    }),
+  );
+}
+
+/** Returns, by spend ID, the payments that an offline terminal may still collect, with the end of each consent. */
+export function listDeferredPayments(
+  networkId: Hex,
+  state: WalletState,
+): Map<Hex, { amount: bigint; endMillis: bigint }> {
+  return new Map(
+    [...state.consents.entries.keys()].flatMap((key) => {
+      const [endMillis, record] = [state.findConsentEnd(key), state.payments.entries.get(key)];
+      if (endMillis === undefined || record === undefined) return [];
+      const spend = getSpend(record);
+      return [[computeSpendId(networkId, spend), { amount: sumAmounts(spend.inputs), endMillis }] as const];
     }),
   );
 }
@@ -174,7 +194,10 @@ export function describeShortage({ spendable, account }: Balance, waits: readonl
     return `the balance of ${spendable} is in too many parts to pay ${amount} at once; synchronize the wallet, which merges them`;
   }
   let advice = spendable + account >= amount ? `fund it from the ${account} in its account` : "add money first";
-  if (spendable + sumAmounts(waits.filter(({ reason }) => reason !== "settlement")) >= amount)
+  if (
+    spendable + sumAmounts(waits.filter(({ reason }) => reason !== "settlement" && reason !== "deferred_tap")) >=
+    amount
+  )
     advice = "try again then";
   return [`the wallet can pay ${spendable} of ${amount}`, ...waits.map(describeWait), advice].join("; ");
 }

@@ -1,4 +1,5 @@
 import type { Hex } from "./codec.js";
+import { MAX_CONSENT_MILLIS } from "./deferred-objects.js";
 import { GatewayClient, type GatewayOptions } from "./gateway.js";
 import { GuarantorClient } from "./guarantor.js";
 import { createTransport } from "./https-transport.js";
@@ -13,17 +14,18 @@ import {
   type SignedOperation,
 } from "./ledger.js";
 import type { Network } from "./network.js";
-import type { Committee, LockTerms } from "./objects.js";
+import { type Committee, type LockTerms, sumAmounts } from "./objects.js";
 import type { Signer } from "./signer.js";
 import { TaskQueues } from "./task-queues.js";
 import { CallError } from "./transport.js";
 import { ArrivalReader } from "./wallet-arrivals.js";
-import { type Balance, computeBalance, type Wait } from "./wallet-balance.js";
+import { type Balance, computeBalance, listDeferredPayments, type Wait } from "./wallet-balance.js";
 import { Committees } from "./wallet-committees.js";
 import { WalletError } from "./wallet-error.js";
 import { listSpendableRanges, sumRanges } from "./wallet-selection.js";
-import { getMaximum, type WalletState } from "./wallet-state.js";
+import { getMaximum, getMinimum, type WalletState } from "./wallet-state.js";
 
+const DEFAULT_MAX_CONSENT_MILLIS = 24 * 3_600_000;
 const REGISTRY_KEY = "ledger";
 const REGISTRY_TIMEOUT_MILLIS = 3_000;
 
@@ -33,6 +35,8 @@ export type WalletOptions = LedgerOptions &
     signer?: Signer;
     /** How long a terminal has to submit a payment before the wallet takes its coins back. Default: 7,000. */
     releaseDelayMillis?: number;
+    /** The longest time for which the wallet keeps coins for an offline terminal. 0 refuses every offline invoice. Default: 24 hours. */
+    maxConsentMillis?: number;
   };
 
 /** The key, state and clients that the parts of one wallet share. */
@@ -42,6 +46,7 @@ export class WalletContext {
   readonly gateways: GatewayClient;
   readonly arrivals: ArrivalReader;
   readonly usesWalletApi: boolean;
+  readonly maxConsentMillis: number;
   readonly queues = new TaskQueues();
   /** The committees of the registry that was read last. */
   knownCommittees: readonly Committee[];
@@ -65,6 +70,15 @@ export class WalletContext {
     this.#releaseDelayMillis = options.releaseDelayMillis ?? 7_000;
     if (!(this.#releaseDelayMillis > 0))
       throw new RangeError(`releaseDelayMillis must be positive, got ${options.releaseDelayMillis}`);
+    this.maxConsentMillis = options.maxConsentMillis ?? DEFAULT_MAX_CONSENT_MILLIS;
+    if (
+      !Number.isInteger(this.maxConsentMillis) ||
+      this.maxConsentMillis < 0 ||
+      this.maxConsentMillis > MAX_CONSENT_MILLIS
+    )
+      throw new RangeError(
+        `maxConsentMillis must be an integer in [0, ${MAX_CONSENT_MILLIS}], got ${this.maxConsentMillis}`,
+      );
     this.knownCommittees = (state.registries.entries.get(REGISTRY_KEY) ?? network).committees;
     this.#guarantors = new GuarantorClient(
       network,
@@ -100,9 +114,13 @@ export class WalletContext {
       .filter((fallbackTimeMillis) => fallbackTimeMillis <= this.computeMinFallbackTime())
       .reduce(getMaximum, timeMillis);
     const reclaimMillis = Number(reclaimTimeMillis - timeMillis + 2n * batchIntervalMillis);
+    const deferred = [...listDeferredPayments(this.network.networkId, this.state).values()];
+    const deferredAmount = getMinimum(sumAmounts(deferred), unsettled);
+    const consentEndMillis = deferred.map(({ endMillis }) => endMillis).reduce(getMaximum, timeMillis);
     const waits: Wait[] = [
       { reason: "confirmation", amount: pending, expectedMillis: confirmationMillis },
-      { reason: "settlement", amount: unsettled },
+      { reason: "settlement", amount: unsettled - deferredAmount },
+      { reason: "deferred_tap", amount: deferredAmount, expectedMillis: Number(consentEndMillis - timeMillis) },
       { reason: "fallback_time", amount: awaitingReclaim, expectedMillis: reclaimMillis + confirmationMillis },
     ];
     return waits.filter(({ amount }) => amount > 0n);
@@ -115,6 +133,7 @@ export class WalletContext {
 
   /** Ledger time, which advances in batches, also ends the delay of what an earlier process has signed. */
   isOverdue(timerKey: string, startLedgerMillis: bigint): boolean {
+    if (this.state.findConsentEnd(timerKey) !== undefined) return false;
     const startMillis = this.state.releaseTimers.get(timerKey);
     if (startMillis !== undefined) return performance.now() - startMillis >= this.#releaseDelayMillis;
     const ledgerMillis = Number(this.state.clock.timeMillis - startLedgerMillis - this.network.batchIntervalMillis);

@@ -5,7 +5,7 @@ export class WalletError extends Error {
   override readonly name = "WalletError";
 
   constructor(
-    readonly code: LedgerOutcome | "payment_id_reused" | "no_committee",
+    readonly code: LedgerOutcome | "payment_id_reused" | "no_committee" | "consent_refused",
     /** The message without the code. */
     readonly explanation: string,
   ) {

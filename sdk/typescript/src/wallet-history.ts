@@ -34,6 +34,8 @@ export type HistoryEntry = StoredEntry & {
   isFromOtherDevice: boolean;
   /** Whether it has `failed` and its money still counts as `unsettled`. */
   isReturning: boolean;
+  /** For a `pending` payment to an offline terminal, the ledger time until which the wallet keeps its coins. */
+  deferredUntilMillis: bigint | undefined;
 };
 export type HistoryQuery = {
   /** Default: 100. */
@@ -90,7 +92,7 @@ export class History {
   listEntries({
     limit = 100,
     beforeIndex = Number.POSITIVE_INFINITY,
-  }: HistoryQuery): Omit<HistoryEntry, "isReturning">[] {
+  }: HistoryQuery): Omit<HistoryEntry, "isReturning" | "deferredUntilMillis">[] {
     if (!(limit >= 1)) throw new RangeError(`limit must be at least 1, got ${limit}`);
     const entries = this.#ids.map((id) => this.findEntry(id) as StoredEntry);
     const page = entries.filter(({ index }) => index < beforeIndex).slice(-limit);

@@ -284,7 +284,7 @@ export class Refresh {
 
   /** A tap is followed at least until it is overdue, because its terminal may reverse it after it has settled. */
   #updateRecord(key: string, { certificate, reversal }: SpendDetails, awaitsCredit: boolean): Change[] {
-    const { payments } = this.state;
+    const { consents, payments } = this.state;
     const record = payments.entries.get(key);
     if (record === undefined) return [];
     const spend = getSpend(record);
@@ -292,6 +292,9 @@ export class Refresh {
     const unspentAmount = certificate === undefined ? sumUnspentCoins(this.state, spend) : 0n;
     const isConsumed = unspentAmount < sumAmounts(spend.inputs);
     const isTap = spend.payee.kind === "account" && record.state === "tap";
+    const consent = consents.entries.get(key);
+    const isDecided = isConsumed || certificate !== undefined || reversal !== undefined;
+    const consentChanges = consent !== undefined && isDecided ? consents.update(key, { ...consent, isDecided }) : [];
     const hasFailed =
       isConsumed ||
       reversal !== undefined ||
@@ -300,9 +303,9 @@ export class Refresh {
       for (const { lockId } of listHeldInputs(this.state, spend)) this.#suspectLockIds.add(lockId);
     }
     if (unspentAmount === 0n && !awaitsCredit && (isLate || !isTap)) {
-      return [isTap ? payments.set(key, { ...record, state: "resolved" }) : payments.delete(key)];
+      return [...consentChanges, isTap ? payments.set(key, { ...record, state: "resolved" }) : payments.delete(key)];
     }
-    return isConsumed && certificate === undefined ? this.state.abandonTransfer(key) : [];
+    return [...consentChanges, ...(isConsumed && certificate === undefined ? this.state.abandonTransfer(key) : [])];
   }
 
   /** If the estimate of ledger time is behind, so are those of the spends since the last reading, which would be overdue early. */
@@ -346,12 +349,12 @@ export class Refresh {
   }
 
   #deleteOldRecords(): Change[] {
-    const { payments, clock } = this.state;
+    const { consents, payments, clock } = this.state;
     return [...payments.entries]
       .filter(
         ([, { state, signedAtMillis }]) => state === "resolved" && signedAtMillis < clock.timeMillis - RETENTION_MILLIS,
       )
-      .map(([key]) => payments.delete(key));
+      .flatMap(([key]) => [payments.delete(key), ...(consents.entries.has(key) ? [consents.delete(key)] : [])]);
   }
 
   #observeOffset(lockId: Hex, nextOffset: bigint): Change[] {

@@ -1,5 +1,6 @@
 import { encode } from "./codec.js";
 import { computeHash } from "./crypto.js";
+import { computeConsentDigest, type OfflinePayment } from "./deferred-objects.js";
 import { computeSpendId, type Invoice, invoiceCodec, type Payee, type Payment, type PaymentId } from "./objects.js";
 import { normalizePublicKey } from "./public-key.js";
 import type { Change } from "./store.js";
@@ -9,6 +10,7 @@ import { WalletError } from "./wallet-error.js";
 import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
 import { trackFundedCoins } from "./wallet-requests.js";
 import { listSpendableRanges, type Selection, selectInputs } from "./wallet-selection.js";
+import { getMaximum, getMinimum } from "./wallet-state.js";
 
 /** Signs one spend at a time, so that no two overlap. A range is durable as used before its signature is returned. */
 export class SpendSigner {
@@ -17,7 +19,24 @@ export class SpendSigner {
     readonly invoices: PaidInvoices,
   ) {}
 
-  async payInvoice({ amount, payee: payeeText, paymentId: { terminalId, nonce } }: Invoice): Promise<Payment> {
+  async payInvoice(invoice: Invoice): Promise<Payment> {
+    return (await this.#signInvoice(invoice, undefined)).payment;
+  }
+
+  /** The consent is durable before it is signed. */
+  async payOfflineInvoice(invoice: Invoice): Promise<OfflinePayment> {
+    if (invoice.consentEndMillis === undefined) throw new RangeError("the invoice has no consentEndMillis; use pay");
+    encode(invoiceCodec, { ...invoice, payee: normalizePublicKey(invoice.payee) });
+    const { network, signer } = this.context;
+    const { payment, consentEndMillis = 0n } = await this.#signInvoice(invoice, invoice.consentEndMillis);
+    const consentSignature = await signer.sign(computeConsentDigest(network.networkId, payment, consentEndMillis));
+    return { payment, consentEndMillis, consentSignature };
+  }
+
+  #signInvoice(
+    { amount, payee: payeeText, paymentId: { terminalId, nonce } }: Invoice,
+    requestedEndMillis: bigint | undefined,
+  ): Promise<{ payment: Payment; consentEndMillis: bigint | undefined }> {
     const { network, owner, state } = this.context;
     const payee = normalizePublicKey(payeeText);
     const paymentId = { terminalId, nonce };
@@ -28,19 +47,46 @@ export class SpendSigner {
     );
     return this.#runExclusively(async () => {
       const record = state.payments.entries.get(recordKey);
-      if (record !== undefined) {
+      const givenEndMillis = state.consents.entries.get(recordKey)?.endMillis;
+      // The coins of a payment without a consent may already be released.
+      if (record !== undefined && (requestedEndMillis === undefined || givenEndMillis !== undefined)) {
         state.releaseTimers.set(recordKey, performance.now());
-        return record.payment;
+        return { payment: record.payment, consentEndMillis: givenEndMillis };
       }
       const digest = computeInvoiceDigest(network.networkId, owner, payee, paymentId);
       if (this.invoices.has(digest)) {
         throw new WalletError("payment_id_reused", "this invoice is already paid; ask for a new one to pay again");
       }
-      return this.#signPayment(this.selectInputs(amount), { kind: "account", account: payee }, paymentId, (payment) => [
-        ...state.trackPayment(recordKey, payment, "tap"),
+      const endMillis = requestedEndMillis === undefined ? undefined : this.#computeConsentEnd(requestedEndMillis);
+      const inputs = endMillis === undefined ? this.selectInputs(amount) : this.#selectLastingInputs(amount, endMillis);
+      const payment = await this.#signPayment(inputs, { kind: "account", account: payee }, paymentId, (signed) => [
+        ...state.trackPayment(recordKey, signed, "tap"),
+        ...(endMillis === undefined ? [] : [state.consents.set(recordKey, { endMillis, isDecided: false })]),
         ...this.invoices.add(digest),
       ]);
+      return { payment, consentEndMillis: endMillis };
     });
+  }
+
+  /** A consent that ends before the last ledger time promises nothing, but must still select unexpired locks. */
+  #computeConsentEnd(requestedEndMillis: bigint): bigint {
+    const { maxConsentMillis, state } = this.context;
+    if (maxConsentMillis === 0)
+      throw new WalletError("consent_refused", "the wallet pays no offline invoice: maxConsentMillis is 0");
+    const maxEndMillis = state.clock.estimateTimeMillis() + BigInt(maxConsentMillis);
+    return getMaximum(state.clock.timeMillis, getMinimum(requestedEndMillis, maxEndMillis));
+  }
+
+  /** Like `selectInputs`, from the locks that gateways still accept at the ledger time `endMillis`. */
+  #selectLastingInputs(amount: bigint, endMillis: bigint): Selection[] {
+    const selections = this.#findInputs(amount, [endMillis]);
+    if (selections !== undefined) return selections;
+    // This throws if the funds are short at any time.
+    this.selectInputs(amount);
+    throw new WalletError(
+      "consent_refused",
+      `the wallet's locks expire before an offline terminal could collect ${amount}; go online and synchronize it`,
+    );
   }
 
   /** Returns `undefined` if `select` finds no inputs. `track` returns the changes that record the payment. */
@@ -70,11 +116,11 @@ export class SpendSigner {
     );
   }
 
-  #findInputs(amount: bigint): Selection[] | undefined {
+  #findInputs(amount: bigint, timesMillis?: readonly bigint[]): Selection[] | undefined {
     const { context } = this;
     const { clock, locks } = context.state;
     // If the wall clock has stepped forward, only the last ledger time finds the locks that are still spendable.
-    for (const timeMillis of [clock.estimateTimeMillis(), clock.timeMillis]) {
+    for (const timeMillis of timesMillis ?? [clock.estimateTimeMillis(), clock.timeMillis]) {
       const ranges = listSpendableRanges(locks.entries, context.computeMinFallbackTime(timeMillis));
       const selections = selectInputs(ranges, amount, context.state.getSummary().committeePenalties);
       if (selections !== undefined) return selections;

@@ -71,6 +71,8 @@ export type PaymentRecord = {
   signedAtMillis: bigint;
   state: "resolved" | "transfer" | "tap" | "recovering";
 };
+/** `isDecided` is true once the ledger has paid or reversed the spend, or has consumed one of its coins. */
+export type Consent = { endMillis: bigint; isDecided: boolean };
 /** What the wallet has signed for a call that may be repeated, and the ledger time at which a call had a final result. */
 export type RequestRecord = {
   transfer: Spend | undefined;
@@ -168,6 +170,8 @@ export class WalletState {
     readonly registries: Table<Registry>,
     /** By operator key, the names of its revoked certificates. */
     readonly revocations: Table<readonly string[]>,
+    /** By the key of a payment, the consent that an offline terminal has. */
+    readonly consents: Table<Consent>,
     readonly history: History,
     readonly clock: LedgerClock,
     private readonly summaries: Table<Summary>,
@@ -193,6 +197,7 @@ export class WalletState {
       await Table.load(store, "refund-scan/", prefixed(1, bool)),
       await Table.load(store, "registry/", prefixed(1, registryCodec)),
       await Table.load(store, "revoked/", prefixed(1, list(string))),
+      await Table.load(store, "consent/", prefixed(1, struct<Consent>({ endMillis: varint, isDecided: bool }))),
       await History.load(store),
       await LedgerClock.load(store),
       await Table.load(store, "balance/", prefixed(1, summaryCodec)),
@@ -236,6 +241,12 @@ export class WalletState {
       ...offsetChanges,
       payments.set(recordKey, { payment, signedAtMillis: this.clock.estimateSigningTimeMillis(), state }),
     ];
+  }
+
+  /** Returns the ledger time until which an offline terminal may still collect the payment. No estimate of the time ends a consent. */
+  findConsentEnd(recordKey: string): bigint | undefined {
+    const consent = this.consents.entries.get(recordKey);
+    return consent && !consent.isDecided && this.clock.timeMillis < consent.endMillis ? consent.endMillis : undefined;
   }
 
   /** Call this on finding coins that another store of the key has signed, which may have paid any request. */

@@ -1,10 +1,11 @@
 import { type Challenge, type ChallengeResponse, signChallenge } from "./challenge.js";
 import type { Hex } from "./codec.js";
+import type { OfflinePayment } from "./deferred-objects.js";
 import type { Ledger } from "./ledger.js";
 import type { Network } from "./network.js";
 import type { Invoice, Payment } from "./objects.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
-import { type Balance, listReturningIds, type Wait } from "./wallet-balance.js";
+import { type Balance, listDeferredPayments, listReturningIds, type Wait } from "./wallet-balance.js";
 import { WalletContext, type WalletOptions } from "./wallet-context.js";
 import { EarlierTransfers } from "./wallet-earlier-transfers.js";
 import { LockFunder } from "./wallet-funding.js";
@@ -130,7 +131,12 @@ export class Wallet {
   getHistory(query: HistoryQuery = {}): HistoryEntry[] {
     const { state, network } = this.#context;
     const returningIds = listReturningIds(network.networkId, state);
-    return state.history.listEntries(query).map((entry) => ({ ...entry, isReturning: returningIds.has(entry.id) }));
+    const deferredById = listDeferredPayments(network.networkId, state);
+    return state.history.listEntries(query).map((entry) => ({
+      ...entry,
+      isReturning: returningIds.has(entry.id),
+      deferredUntilMillis: deferredById.get(entry.id)?.endMillis,
+    }));
   }
 
   /**
@@ -144,6 +150,14 @@ export class Wallet {
   /** Proves the wallet's key to a terminal, without the network. It moves no money, and shows the key, as a payment does. */
   signChallenge(challenge: Challenge): Promise<ChallengeResponse> {
     return signChallenge(this.network.networkId, challenge, this.#context.signer);
+  }
+
+  /**
+   * Like `pay`, for an invoice with `consentEndMillis`. The wallet also consents to a late collection: it keeps the coins for the
+   * merchant until that time, but for at most `maxConsentMillis`.
+   */
+  payOffline(invoice: Invoice): Promise<OfflinePayment> {
+    return this.#wakeWatcherAfter(this.#spends.payOfflineInvoice(invoice));
   }
 
   /**

@@ -63,3 +63,12 @@ export class MockTransport implements Transport {
 
   close(): void {}
 }
+
+/** Returns a seeded function that draws an integer in `[0, bound)`. */
+export function createRandom(seed: number): (bound: number) => number {
+  let state = seed;
+  return (bound) => {
+    state = (state * 48_271) % 2_147_483_647;
+    return state % bound;
+  };
+}

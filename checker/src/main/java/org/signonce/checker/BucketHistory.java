@@ -45,6 +45,7 @@ final class BucketHistory {
     final Map<Bytes32, RefundEvents> refunds = new HashMap<>();
     final AccountChecker accounts;
     final HoldChecker holds;
+    final DeferredChecker deferredTaps;
     final ReturnBalanceChecker returns = new ReturnBalanceChecker();
     /** The owners that the run's clients recorded. An existing cluster also holds the owners of other runs. */
     final Set<Bytes32> recordedOwners = new HashSet<>();
@@ -56,6 +57,7 @@ final class BucketHistory {
     BucketHistory(CheckContext context) {
         this.context = context;
         this.findings = context.findings();
+        this.deferredTaps = new DeferredChecker(context);
         this.accounts = new AccountChecker(context);
         this.holds = new HoldChecker(context);
         this.hasher = new DomainHasher(Bytes32.parseHex(context.facts().networkId()));
@@ -84,6 +86,7 @@ final class BucketHistory {
         recordedOwners.add(history.spend.owner());
         switch (type) {
             case TAP -> addTap(history, TapRecord.read(fields));
+            case DEFERRED_TAP -> deferredTaps.addRecord(history, fields);
             case VOTE -> history.voterMask |= getMemberBit(history, EventRouter.readKey(fields));
             case PROBE -> addProbe(history, EventRouter.readKey(fields), fields.get() == 1);
             case CERTIFICATE -> history.addShownVotes(fields.getLong(), fields.getLong());

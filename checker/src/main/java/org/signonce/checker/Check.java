@@ -35,6 +35,10 @@ enum Check {
     REVERSED_SPEND_ACCEPTED("P5"),
     CONVICTED_VOTE_ACCEPTED("P5"),
 
+    DEFERRED_TAP_UNPAID("deferred"),
+    DEFERRED_REPORT_FALSE("deferred"),
+    DOUBLE_SPEND_MISREPORTED("deferred"),
+
     COMMITTEE_BELOW_POLICY("bonds"),
     BOND_MISMATCH("bonds"),
     PARTIAL_PAYMENT_MISMATCH("bonds"),

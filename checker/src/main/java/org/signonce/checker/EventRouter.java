@@ -98,6 +98,7 @@ final class EventRouter {
     private void routeRecord(HistoryReader.Block block, RecordType type, ByteBuffer fields) {
         switch (type) {
             case TAP,
+                    DEFERRED_TAP,
                     VOTE,
                     PROBE,
                     CERTIFICATE,

@@ -137,6 +137,7 @@ public final class HistoryChecker implements AutoCloseable {
         new AcceptanceChecker(context).checkAcceptances(bucket);
         new RefundChecker(context, bucket).checkRefunds();
         bucket.holds.checkHolds(bucket.spends.values());
+        bucket.deferredTaps.checkTaps(bucket::getLock);
         bucket.accounts.checkAccounts();
         bucket.returns.checkBalances(context.findings());
     }

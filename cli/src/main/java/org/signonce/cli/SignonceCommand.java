@@ -23,6 +23,7 @@ import org.signonce.cli.common.ErrorReporter;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.demo.DemoCommand;
 import org.signonce.cli.evidence.EvidenceCommand;
+import org.signonce.cli.gate.GateCommand;
 import org.signonce.cli.merchant.MerchantCommand;
 import org.signonce.cli.wallet.WalletCommand;
 import org.signonce.runtime.config.ConfigException;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             WalletCommand.class,
             MerchantCommand.class,
+            GateCommand.class,
             AcquirerCommand.class,
             EvidenceCommand.class,
             ClusterCommand.class,

@@ -3,6 +3,9 @@ package org.signonce.client;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.signonce.client.deferred.DeferralResult;
+import org.signonce.client.deferred.DeferredTap;
+import org.signonce.client.deferred.OfflineStatus;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.client.terminal.TerminalConfig;
@@ -19,6 +22,7 @@ import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.StatusRequest;
+import org.signonce.protocol.deferred.OfflinePayment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
@@ -125,10 +129,39 @@ public final class Terminal implements AutoCloseable {
 
     /** Decides the tap. The result is final: the shopper pays if it is accepted, and otherwise does not. */
     public TapResult submit(Tap tap, Payment payment, Duration timeout) {
+        requireOwnTap(tap);
+        return loop.environment().await(callback -> host.submit(tap, payment, timeout, callback));
+    }
+
+    /**
+     * Decides a tap whose invoice {@linkplain Invoice#isOffline is offline}, without the network. A deferred tap is on the disk, and the terminal
+     * collects it in the background, also after a restart.
+     */
+    public DeferralResult defer(Tap tap, OfflinePayment payment) {
+        requireOwnTap(tap);
+        return loop.environment().await(callback -> host.defer(tap, payment, callback));
+    }
+
+    public OfflineStatus getOfflineStatus() {
+        return loop.environment().callOnLoop(host::getOfflineStatus);
+    }
+
+    /** Returns the last 1,000 lost taps and then the uncollected ones, each the oldest first. */
+    public List<DeferredTap> listDeferredTaps() {
+        return loop.environment().callOnLoop(host::listDeferredTaps);
+    }
+
+    /** Waits until every deferred tap is collected, lost or blocked. */
+    public void awaitCollections(Duration timeout) {
+        loop.await(
+                () -> Futures.<Boolean>capture(callback -> host.awaitCollections(() -> callback.accept(true))),
+                timeout);
+    }
+
+    private void requireOwnTap(Tap tap) {
         if (!tap.getCredential().equals(credential)) {
             throw new IllegalArgumentException("tap was issued with another credential: " + tap.getCredential());
         }
-        return loop.environment().await(callback -> host.submit(tap, payment, timeout, callback));
     }
 
     /** Cancels the tap. Returns whether it was submitted and still undecided. */

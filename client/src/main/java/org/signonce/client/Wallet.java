@@ -21,6 +21,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.deferred.OfflinePayment;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -141,6 +142,14 @@ public final class Wallet implements AutoCloseable {
     /** Proves the wallet's key to a terminal, offline. It moves no money, and shows the terminal the key, as a payment does. */
     public Challenge.Response signChallenge(Challenge challenge) {
         return loop.environment().callOnLoop(() -> agent.signChallenge(challenge));
+    }
+
+    /**
+     * Like {@link #pay}, for an invoice that {@linkplain Invoice#isOffline is offline}. The wallet also consents to a late collection: it keeps
+     * the coins for the merchant until the requested time, but for at most {@link WalletConfig#maxConsentDuration}.
+     */
+    public OfflinePayment payOffline(Invoice invoice) {
+        return loop.await(() -> agent.payOffline(invoice));
     }
 
     /**

@@ -17,6 +17,7 @@ import org.signonce.client.receiver.ReceiverOptions;
 import org.signonce.gateway.admission.AdmissionControl;
 import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.deferred.DeferredService;
 import org.signonce.gateway.health.HealthReporter;
 import org.signonce.gateway.health.WeightTable;
 import org.signonce.gateway.hold.CaptureService;
@@ -83,6 +84,7 @@ public final class GatewayNode implements Node {
     private @Nullable Components components;
     private @Nullable StorageScrubber scrubber;
     private @Nullable CaptureService captures;
+    private @Nullable DeferredService deferredTaps;
 
     private record Components(
             Receiver receiver,
@@ -268,6 +270,19 @@ public final class GatewayNode implements Node {
         captures.registerMethods();
         reversalService.start();
         formerCompletions.start();
+        deferredTaps = new DeferredService(
+                environment,
+                config,
+                new DeferredService.Dependencies(
+                        networkId,
+                        groups.listOtherGateways(),
+                        authorizer,
+                        receiver,
+                        ledger,
+                        components.paymentForwarder,
+                        admission::isCongested,
+                        () -> ledgerUpgrade.isLedgerUpgraded() && paymentIds.getLayout() > 0));
+        deferredTaps.start();
         CompletionOutboxPeer.registerMethods(environment.getNetwork(), networkId, reversalService);
         scrubber = new StorageScrubber(environment, (name, position) -> {
             certificateOutbox.repairLog(name, position);
@@ -330,6 +345,11 @@ public final class GatewayNode implements Node {
     /** Returns the service that closes holds. The node must be started. */
     public CaptureService getCaptureService() {
         return Objects.requireNonNull(captures, "the gateway is not started");
+    }
+
+    /** Returns the service for offline terminals. The node must be started. */
+    public DeferredService getDeferredService() {
+        return Objects.requireNonNull(deferredTaps, "the gateway is not started");
     }
 
     /** Returns the service for refunds and status queries. The node must be started. */

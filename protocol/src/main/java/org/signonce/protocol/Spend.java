@@ -82,7 +82,7 @@ public final class Spend implements Encodable {
         return total;
     }
 
-    NetworkId getNetworkId() {
+    public NetworkId getNetworkId() {
         return networkId;
     }
 

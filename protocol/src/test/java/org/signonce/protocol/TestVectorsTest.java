@@ -14,6 +14,8 @@ import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.deferred.DoubleSpendProof;
+import org.signonce.protocol.deferred.OfflinePayment;
 
 /** Pins the wire format to {@code docs/protocol/test-vectors.properties}, which other implementations share. */
 class TestVectorsTest {
@@ -54,6 +56,7 @@ class TestVectorsTest {
         putCertificates(payment, network.createPayment(owner, lock, 700, 100));
         putRelease(owner, payment);
         putHold(owner, payment.spend());
+        putDeferredTap(owner, payment, network.createPayment(owner, lock, 729, 1));
 
         String text = actual.entrySet().stream().map(entry -> entry + "\n").reduce("", String::concat);
         Files.writeString(Path.of("target/test-vectors.properties"), text);
@@ -94,6 +97,21 @@ class TestVectorsTest {
         put("capture", Capture.of(hold, "exit", 280));
         put("challenge", challenge);
         put("challenge_response", challenge.sign(network.networkId, owner));
+    }
+
+    /** The invoice is a type of the client module, so its fields are written here. */
+    private void putDeferredTap(SigningKey owner, Payment payment, Payment conflicting) {
+        long consentEndMillis = TestNetwork.GENESIS_TIME_MILLIS + 43_200_000;
+        Spend spend = payment.spend();
+        put(
+                "offline_invoice",
+                writer -> writer.writeByte(5)
+                        .write(spend.payee().key())
+                        .writeVarint(spend.amount())
+                        .write(spend.paymentId())
+                        .writeVarint(consentEndMillis));
+        put("offline_payment", OfflinePayment.sign(payment, consentEndMillis, owner));
+        put("double_spend_proof", new DoubleSpendProof(payment.signedSpend(), conflicting.signedSpend()));
     }
 
     private void putRelease(SigningKey owner, Payment payment) {

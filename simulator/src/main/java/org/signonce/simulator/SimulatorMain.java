@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.signonce.simulator.guarantor.GuarantorScenario;
 import org.signonce.simulator.network.NetworkSimulation;
+import org.signonce.simulator.network.OfflineSimulation;
 
 /** Runs a range of seeds of one scenario in parallel. The exit code is 1 if a seed fails, and 2 for a usage error. */
 public final class SimulatorMain {
@@ -17,6 +18,8 @@ public final class SimulatorMain {
             NetworkSimulation::runHoldSeed,
             "network",
             NetworkSimulation::runSeed,
+            "offline",
+            OfflineSimulation::runSeed,
             "wide",
             NetworkSimulation::runWideSeed));
 

@@ -86,6 +86,9 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.deferred.DeferredMethods;
+import org.signonce.protocol.deferred.OfflinePayment;
+import org.signonce.protocol.deferred.OfflinePolicy;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.access.QuerySigner;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -172,6 +175,16 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_COIN_USE, payment.signedSpend());
         callMethod(GatewayMethods.GET_COIN_USE, new CoinUseRequest(credential, payment.signedSpend()));
         callMethod(LedgerMethods.FIND_CONFLICTS, spends);
+        callMethod(DeferredMethods.FIND_DOUBLE_SPENDS, payment.signedSpend());
+        callMethod(
+                DeferredMethods.GET_OFFLINE_POLICY,
+                new DeferredMethods.PolicyRequest(credential, OfflinePolicy.Cursor.START));
+        callMethod(
+                DeferredMethods.COLLECT_DEFERRED_TAPS,
+                new DeferredMethods.CollectRequest(
+                        credential,
+                        List.of(new OfflinePayment(
+                                payment, 1, payment.signedSpend().signature()))));
         callMethod(
                 OverlapMethods.FIND_OVERLAPS,
                 List.of(new OverlapMethods.VotedRange(
@@ -379,7 +392,7 @@ final class AccessProbe implements AutoCloseable {
                     callName,
                     CLOCK_METHODS.contains(method)
                             ? ""
-                            : answer.replaceAll("(?i)(height|signature|percent|endKeyHash)=\\w+", ""));
+                            : answer.replaceAll("(?i)(height|signature|percent|endKeyHash|timeBoundMillis)=\\w+", ""));
             return Stream.of("UNAVAILABLE", "OVERLOADED", "IN_PROGRESS").noneMatch(answer::contains);
         });
     }

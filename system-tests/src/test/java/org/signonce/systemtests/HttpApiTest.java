@@ -200,6 +200,11 @@ class HttpApiTest {
                         BackOfficeTest.signPayout(
                                 CLUSTER, merchantKey, "a", wallets.getFirst().getPublicKey(), 3))
                 .requireSuccess();
+        // OfflineGateSystemTest checks the answers of these.
+        get("/v1/offline-policy").requireSuccess();
+        get("/v1/double-spends").requireSuccess();
+        post("/v1/deferred-batches", OfflineGateSystemTest.createBatch(payments.getFirst()))
+                .requireSuccess();
         assertEvidenceIsStreamed(payments.getFirst().spend());
         new HoldApiScenario(CLUSTER, api).runRequests();
         assertThat(api.getSuccessfulOperationIds())

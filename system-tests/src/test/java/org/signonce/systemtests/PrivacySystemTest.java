@@ -156,6 +156,7 @@ class PrivacySystemTest {
         Map<String, Object> bodiesByPath = new HashMap<>(Map.of(
                 "/v1/payments", submission,
                 "/v1/payment-batches", Map.of("payments", List.of(submission)),
+                "/v1/deferred-batches", OfflineGateSystemTest.createBatch(payment),
                 "/v1/reversals", reversal,
                 "/v1/reversal-batches", Map.of("reversals", List.of(reversal)),
                 "/v1/payments/{id}/refunds", Map.of("refund_id", "a", "amount", 1),

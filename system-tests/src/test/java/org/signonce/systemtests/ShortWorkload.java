@@ -32,6 +32,8 @@ final class ShortWorkload {
             "confirmation_depth", 2,
             "claim_window_millis", 5_000,
             "mass_expiry_lock_count", 100,
+            "taps_per_gate", 20,
+            "reconnect_seconds", 2,
             "flood_rate_per_second", 50,
             "shards_per_committee", 2);
 

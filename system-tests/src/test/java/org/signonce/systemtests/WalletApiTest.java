@@ -62,6 +62,11 @@ class WalletApiTest {
         runPagesTest("hold-pages-test.js");
     }
 
+    @Test
+    void pagesShowADeferredTapAsUnpaidUntilItIsCollectedOrLost() throws Exception {
+        runPagesTest("offline-pages-test.js");
+    }
+
     /** Runs in a copy of the npm package, which {@link ConsoleTest} may install at the same time. */
     private static void runPagesTest(String scriptName) throws Exception {
         NodeSpec guarantor = CLUSTER.getDeployment().listNodes(Role.GUARANTOR).getFirst();

@@ -24,6 +24,7 @@ class WorkloadAttacksTest {
             collusion    | double_spends resubmissions history.max_convicted_operators fault.kill
             coin-reuse   | coin_reuse fault.kill
             claims       | partial_overlaps history.max_convicted_operators
+            offline      | history.deferred_taps offline_gates.proofs
             """)
     void shortFormHasNoViolation(String name, String expectedCounters) throws Exception {
         new ShortWorkload(name, TOPOLOGY).expectAcceptance().assertNoViolation(directory, expectedCounters);

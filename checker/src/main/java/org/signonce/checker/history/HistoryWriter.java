@@ -60,6 +60,13 @@ public final class HistoryWriter implements AutoCloseable {
         beginRecord(RecordType.TERMINAL_REFUSAL, 12).putInt(committeeId).putLong(timeMillis);
     }
 
+    /** Records what an offline terminal has reported about a tap, in place of {@link #recordTap}. */
+    public synchronized void recordDeferredTap(byte[] spend, DeferredEvent event, long consentEndMillis) {
+        beginRecord(RecordType.DEFERRED_TAP, 9, spend)
+                .put((byte) event.ordinal())
+                .putLong(consentEndMillis);
+    }
+
     /** Records a verified vote that a client received outside a tap. */
     public synchronized void recordVote(byte[] spend, byte[] operatorKey, long timeMillis) {
         beginRecord(RecordType.VOTE, 8, spend, operatorKey).putLong(timeMillis);

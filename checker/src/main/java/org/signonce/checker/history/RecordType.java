@@ -24,5 +24,6 @@ public enum RecordType {
     TERMINAL_REFUSAL,
     REFUSED_RETRY,
     DENIAL_EVIDENCE,
-    CAPTURE
+    CAPTURE,
+    DEFERRED_TAP
 }

@@ -42,6 +42,7 @@ import picocli.CommandLine.Option;
             ReportCommand.class,
             PayoutCommand.class,
             CommitteesCommand.class,
+            DoubleSpendsCommand.class,
             RevokeKeyCommand.class,
             RevokeReversalKeyCommand.class
         },

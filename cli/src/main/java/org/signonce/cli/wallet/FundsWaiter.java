@@ -60,7 +60,7 @@ final class FundsWaiter {
         long orderedAmount = balance.waitingRanges().stream()
                 .mapToLong(waiting -> waiting.range().amount())
                 .sum();
-        return balance.sumWaits(Wait.Reason.NEW_LOCK) > 0 || balance.unsettled() > orderedAmount;
+        return balance.sumWaits(Wait.Reason.NEW_LOCK) > 0 || balance.sumWaits(Wait.Reason.SETTLEMENT) > orderedAmount;
     }
 
     private void printProgress(Balance balance) {

@@ -85,8 +85,7 @@ final class PayCommand extends WalletSubcommand {
                 payAtTerminal(network, wallet);
             } else {
                 byte[] invoice = HexFormat.of().parseHex(price.invoiceHex);
-                printPayment(
-                        wallet.pay(Invoice.CODEC.decode(network.parameters().networkId(), invoice)));
+                printPayment(wallet, Invoice.CODEC.decode(network.parameters().networkId(), invoice));
             }
         }
     }

@@ -27,7 +27,7 @@ final class SignCommand extends WalletSubcommand {
     void execute() {
         var invoice = new Invoice(PublicKey.fromHex(merchantHex), amount, PaymentId.parse(paymentId));
         try (Wallet wallet = openWallet()) {
-            printPayment(wallet.pay(invoice));
+            printPayment(wallet, invoice);
         }
     }
 }

@@ -12,6 +12,7 @@ import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
 import org.signonce.cli.common.TextTable;
+import org.signonce.client.Invoice;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.Wait;
@@ -20,9 +21,12 @@ import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.cluster.Deployment;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.DecodeException;
+import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.deferred.OfflinePayment;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -128,7 +132,7 @@ abstract class WalletSubcommand implements Callable<Integer> {
         } catch (WalletException exception) {
             boolean lacksFunds = switch (exception.getCode()) {
                 case INSUFFICIENT_FUNDS, FRAGMENTED_FUNDS, AWAITING_RECLAIM -> true;
-                case PAYMENT_ID_REUSED, REFUSED, NO_COMMITTEE -> false;
+                case PAYMENT_ID_REUSED, REFUSED, NO_COMMITTEE, CONSENT_REFUSED -> false;
             };
             if (!lacksFunds) {
                 throw exception;
@@ -138,9 +142,22 @@ abstract class WalletSubcommand implements Callable<Integer> {
         }
     }
 
-    void printPayment(Payment payment) {
+    /** Signs {@code invoice}, with a consent if it is offline, and prints the bytes for its terminal. */
+    void printPayment(Wallet wallet, Invoice invoice) {
+        if (invoice.isOffline()) {
+            OfflinePayment payment = wallet.payOffline(invoice);
+            output.printProgress("The terminal is offline. The wallet keeps %d for it until %s."
+                    .formatted(invoice.amount(), Instant.ofEpochSecond(payment.consentEndMillis() / 1000)));
+            printSigned(payment.spend(), payment);
+        } else {
+            Payment payment = wallet.pay(invoice);
+            printSigned(payment.spend(), payment);
+        }
+    }
+
+    private void printSigned(Spend spend, Encodable payment) {
         String paymentHex = HexFormat.of().formatHex(payment.encode());
-        output.printResult(new Signed(payment.id(), paymentHex), paymentHex);
+        output.printResult(new Signed(spend.id(), paymentHex), paymentHex);
     }
 
     void printBalance(Balance balance) {

@@ -7,6 +7,11 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
+import org.signonce.client.deferred.DeferralResult;
+import org.signonce.client.deferred.DeferredTap;
+import org.signonce.client.deferred.OfflineGate;
+import org.signonce.client.deferred.OfflineRefusal;
+import org.signonce.client.deferred.OfflineStatus;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.dispatch.PaymentDispatcher;
 import org.signonce.client.gateway.GatewayClient;
@@ -30,6 +35,7 @@ import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.deferred.OfflinePayment;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
@@ -72,6 +78,7 @@ public final class TerminalHost {
     private final AcceptanceRecorder acceptances;
 
     private @Nullable SuccessorIds successors;
+    private @Nullable OfflineGate offline;
     private int undecidedTapCount;
     private int pendingReversalCount;
     private int unreportedTapCount;
@@ -105,6 +112,9 @@ public final class TerminalHost {
             TerminalConfig config,
             CredentialSource credentials,
             TerminalObserver observer) {
+        if (config.offlineLimits() != null) {
+            throw new IllegalArgumentException("offlineLimits apply to one terminal, so they need openSingle");
+        }
         TerminalHost host = new TerminalHost(environment, directory, config, observer);
         host.recoverIntents(credentials);
         return host;
@@ -117,6 +127,8 @@ public final class TerminalHost {
         host.successors = new SuccessorIds(environment.getRandom(), host.networkId);
         host.recoverIntents((merchant, terminalId) ->
                 merchant.equals(credential.merchant()) && terminalId == credential.terminalId() ? credential : null);
+        host.offline =
+                OfflineGate.open(environment, directory.parameters(), host.router, credential, config.offlineLimits());
         return host;
     }
 
@@ -127,21 +139,23 @@ public final class TerminalHost {
 
     /**
      * Returns false if the next shopper should be turned away, because the gateways are overloaded or silent. Ask once before
-     * each {@link #beginTap}: a tap that is refused there needs no signature, request or reversal.
+     * each {@link #beginTap}: a tap that is refused there needs no signature, request or reversal. An offline terminal has capacity
+     * while it can defer taps.
      */
     public boolean hasCapacity() {
-        return hasMemory() && (!config.throttlesTaps() || dispatcher.tryAdmitTap());
+        return hasMemory()
+                && (!config.throttlesTaps() || (offline != null && offline.canDefer(1)) || dispatcher.tryAdmitTap());
     }
 
     /**
      * Issues an invoice with a fresh payment ID, whose home group is near and healthy. The host keeps no state for it, so an unused
-     * tap costs nothing.
+     * tap costs nothing. The invoice {@linkplain Invoice#isOffline is offline} if no gateway answers and the offline limits allow {@code amount}.
      */
     public Tap beginTap(GatewayCredential terminal, long amount) {
         return beginTap(terminal, amount, 0, null);
     }
 
-    /** Like {@link #beginTap}, for a hold of {@code amount} that expires after {@code duration}, rounded up to seconds. */
+    /** Like {@link #beginTap}, for a hold of {@code amount} that expires after {@code duration}, rounded up to seconds. A hold is never deferred. */
     public Tap beginHold(GatewayCredential terminal, long amount, Duration duration) {
         long seconds = duration.plusNanos(999_999_999).toSeconds();
         Arguments.requireInRange("duration in seconds", seconds, 1, PaymentId.MAX_HOLD_SECONDS);
@@ -162,9 +176,62 @@ public final class TerminalHost {
         PaymentId paymentId = successors == null
                 ? SuccessorIds.createRandomId(terminal.terminalId(), holdSeconds, environment.getRandom(), homeFilter)
                 : successors.createPaymentId(terminal.terminalId(), holdSeconds, homeFilter);
-        Tap tap = new Tap(terminal, new Invoice(terminal.merchant(), amount, paymentId));
+        long consentEndMillis =
+                holdSeconds == 0 && offline != null && offline.canDefer(amount) ? offline.computeConsentEndMillis() : 0;
+        Tap tap = new Tap(terminal, new Invoice(terminal.merchant(), amount, paymentId, consentEndMillis));
         tap.incrementedHold = incrementedHold;
         return tap;
+    }
+
+    /** Decides a tap with an offline invoice, within one log write. It logs a deferred tap or a reversal, never both. */
+    public void defer(Tap tap, OfflinePayment payment, Consumer<DeferralResult> callback) {
+        if (isClosed) {
+            throw new IllegalStateException("the terminal is closed");
+        }
+        boolean isMatch = tap.getInvoice().isOffline() && tap.checkSpend(payment.spend()) == null;
+        tap.consumed = true;
+        unreportedTapCount++;
+        Consumer<DeferralResult> report = result -> {
+            unreportedTapCount--;
+            callback.accept(result);
+        };
+        OfflineRefusal refusal = offline != null && isMatch
+                ? offline.deferTap(payment, () -> report.accept(DeferralResult.DEFERRED))
+                : OfflineRefusal.WRONG_INVOICE;
+        if (refusal == null) {
+            return;
+        }
+        if (!OfflineGate.needsReversal(refusal) || !hasMemory()) {
+            environment.execute(() -> report.accept(new DeferralResult(refusal)));
+            return;
+        }
+        pendingReversalCount++;
+        long intentId = intents.openIntent(
+                networkId,
+                payment.payment().signedSpend(),
+                List.of(),
+                () -> report.accept(new DeferralResult(refusal)));
+        intents.awaitDurable(() -> reversals.add(
+                intentId, new ReversalRequest(tap.credential, payment.payment()), /* isNetworkFailure= */ true));
+    }
+
+    public OfflineStatus getOfflineStatus() {
+        return offline == null ? OfflineStatus.DISABLED : offline.getStatus();
+    }
+
+    /** See {@link OfflineGate#listTaps}. */
+    public List<DeferredTap> listDeferredTaps() {
+        return offline == null ? List.of() : offline.listTaps();
+    }
+
+    /** Runs {@code onFinished} when every deferred tap is collected, lost or blocked. */
+    public void awaitCollections(Runnable onFinished) {
+        OfflineStatus status = getOfflineStatus();
+        if (status.pendingCount() == status.blockedCount()) {
+            environment.execute(onFinished);
+        } else {
+            environment.schedule(REVERSAL_POLL_INTERVAL, () -> awaitCollections(onFinished));
+        }
     }
 
     /** Decides the tap within {@code timeout}, plus one log write if it is accepted. The callback runs once. */
@@ -287,7 +354,8 @@ public final class TerminalHost {
         if (acceptances.hasPendingNotes() && environment.getMonotonicMillis() < deadlineMillis) {
             environment.schedule(CLOSE_POLL_INTERVAL, () -> awaitNotes(deadlineMillis, onDurable));
         } else {
-            intents.awaitDurable(onDurable);
+            OfflineGate gate = offline;
+            intents.awaitDurable(gate == null ? onDurable : () -> gate.close(onDurable));
         }
     }
 
@@ -346,7 +414,9 @@ public final class TerminalHost {
     private void decideTap(Tap tap, Tap.Attempt attempt, PaymentOutcome outcome) {
         tap.attempt = null;
         undecidedTapCount--;
-
+        if (offline != null) {
+            offline.recordOnlineTap(attempt.payment, outcome);
+        }
         if (outcome.isAccepted()) {
             acceptTap(tap, attempt);
         } else if (outcome.code() != null) {

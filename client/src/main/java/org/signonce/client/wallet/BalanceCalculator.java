@@ -15,6 +15,7 @@ final class BalanceCalculator {
     private final WalletState state;
     private final LockSchedule schedule;
     private final long timeMillis;
+    private final long ledgerTimeMillis;
     private final CoinSet counted;
     private final Map<Wait.Reason, Long> amountsByReason = new EnumMap<>(Wait.Reason.class);
     private final Map<Wait.Reason, Long> endTimesByReason = new EnumMap<>(Wait.Reason.class);
@@ -25,6 +26,7 @@ final class BalanceCalculator {
         this.state = context.store().state;
         this.schedule = context.schedule();
         this.timeMillis = context.store().clock.estimateTimeMillis(context.environment());
+        this.ledgerTimeMillis = context.store().clock.ledgerTimeMillis();
         this.counted = CoinSet.ofSettledCoins(state);
     }
 
@@ -46,7 +48,7 @@ final class BalanceCalculator {
         return new Balance(
                 spendable,
                 getAmount(Wait.Reason.NEW_LOCK) + getAmount(Wait.Reason.CONFIRMATION) + getAmount(Wait.Reason.OFFSETS),
-                getAmount(Wait.Reason.SETTLEMENT),
+                getAmount(Wait.Reason.SETTLEMENT) + getAmount(Wait.Reason.DEFERRED_TAP),
                 getAmount(Wait.Reason.FALLBACK_TIME),
                 Math.max(0, state.accountBalance - topUpAmount),
                 state.reservedAmount,
@@ -68,7 +70,10 @@ final class BalanceCalculator {
             }
         });
         for (OpenSpend open : state.openSpends.values()) {
-            if (!open.paysOwner()) {
+            if (open.isPromised(ledgerTimeMillis)) {
+                long amount = InputSelector.sumAmounts(counted.addAll(state.listHeldInputs(open.spend)));
+                addWait(Wait.Reason.DEFERRED_TAP, amount, open.consentEndMillis);
+            } else if (!open.paysOwner()) {
                 countRanges(Wait.Reason.SETTLEMENT, state.listHeldInputs(open.spend));
             }
         }

@@ -42,6 +42,8 @@ public record HistoryEntry(
         /** A hold that the merchant has returned whole. */
         CANCELED,
         /** A hold that nobody has captured in time, and that has returned whole. */
-        EXPIRED
+        EXPIRED,
+        /** An offline terminal may still collect it, and the wallet keeps its coins until the end of the consent. It is never stored. */
+        DEFERRED
     }
 }

@@ -157,8 +157,7 @@ final class LedgerAnswers {
         if (hasSettled || (decision != null && details.lockPaidAmount() + details.returnedAmount() > 0)) {
             inputs.forEach(input -> state.getLock(input).addSettledRange(input));
         }
-        boolean isGivenUp =
-                open.kind == OpenSpend.Kind.PAYMENT ? timer.isOverdue(open.signingTime) : !open.isActiveTransfer();
+        boolean isGivenUp = open.kind == OpenSpend.Kind.PAYMENT ? timer.isOverdue(open) : !open.isActiveTransfer();
         if (!hasSettled
                 && (isGivenUp
                         || state.isConsumed(open.spend)

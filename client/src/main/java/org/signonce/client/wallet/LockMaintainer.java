@@ -27,8 +27,7 @@ record LockMaintainer(
     CompletableFuture<Boolean> repeatTransfers() {
         WalletState state = context.store().state;
         return Futures.matchAny(state.listActiveTransfers().stream()
-                .filter(open ->
-                        !state.isConsumed(open.spend) && (!open.isAccepted || timer.isOverdue(open.signingTime)))
+                .filter(open -> !state.isConsumed(open.spend) && (!open.isAccepted || timer.isOverdue(open)))
                 .map(open -> {
                     boolean isPendingMove = open.paysOwner() && !open.isAccepted;
                     return awaitAcceptance(open.spend, sender.repeatSend(open.spend))

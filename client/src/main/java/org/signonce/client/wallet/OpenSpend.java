@@ -31,6 +31,9 @@ final class OpenSpend implements Encodable {
     Kind kind;
     SigningTime signingTime;
 
+    /** The ledger time until which the owner has promised the coins to an offline terminal, or 0. */
+    final long consentEndMillis;
+
     /** Whether a gateway has accepted this transfer. It is not stored. */
     boolean isAccepted;
 
@@ -41,22 +44,33 @@ final class OpenSpend implements Encodable {
     @Nullable
     HoldState recordedHoldState;
 
-    OpenSpend(Spend spend, Kind kind, SigningTime signingTime) {
+    OpenSpend(Spend spend, Kind kind, SigningTime signingTime, long consentEndMillis) {
         this.spend = spend;
         this.kind = kind;
         this.signingTime = signingTime;
+        this.consentEndMillis = consentEndMillis;
     }
 
-    static OpenSpend readFrom(ByteReader reader) {
+    static OpenSpend readFrom(ByteReader reader, int version) {
         return new OpenSpend(
                 Spend.readFrom(reader),
                 KINDS.get(reader.readBoundedInt("spend kind", KINDS.size() - 1)),
-                SigningTime.readFrom(reader));
+                SigningTime.readFrom(reader),
+                version >= 7 ? reader.readVarint() : 0);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.write(spend).writeVarint(KINDS.indexOf(kind)).write(signingTime);
+        writer.write(spend).writeVarint(KINDS.indexOf(kind)).write(signingTime).writeVarint(consentEndMillis);
+    }
+
+    /**
+     * Returns whether an offline terminal may still collect the spend under its consent.
+     *
+     * @param ledgerTimeMillis a time that the ledger has reported, because an estimate can run ahead
+     */
+    boolean isPromised(long ledgerTimeMillis) {
+        return ledgerTimeMillis < consentEndMillis && !hasFailed;
     }
 
     boolean isActiveTransfer() {

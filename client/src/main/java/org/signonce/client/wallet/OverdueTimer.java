@@ -23,6 +23,11 @@ final class OverdueTimer {
         return new SigningTime(store.clock.ledgerTimeMillis(), environment.getMonotonicMillis());
     }
 
+    /** Returns whether the coins of {@code open} may be released. */
+    boolean isOverdue(OpenSpend open) {
+        return isOverdue(open.signingTime) && !open.isPromised(store.clock.ledgerTimeMillis());
+    }
+
     boolean isOverdue(SigningTime time) {
         return getRemainingMillis(time) == 0;
     }

@@ -116,7 +116,7 @@ final class RangeRecovery {
                         .map(open -> new RecoveryPlanner.KnownSpend(
                                 open.getRole(),
                                 open.spend.inputs(),
-                                timer.isOverdue(open.signingTime),
+                                timer.isOverdue(open),
                                 open.kind == OpenSpend.Kind.VOIDED_TRANSFER))
                         .toList());
         return new RecoveryPlanner.Plan(
@@ -128,7 +128,7 @@ final class RangeRecovery {
     /** Returns the inputs of failed spends that may lie in gaps which the ledger has merged away. */
     private Stream<Input> streamHiddenRanges(long timeMillis) {
         return state.openSpends.values().stream()
-                .filter(open -> open.hasFailed && timer.isOverdue(open.signingTime))
+                .filter(open -> open.hasFailed && timer.isOverdue(open))
                 .flatMap(open -> open.spend.inputs().stream())
                 .filter(input -> hasHiddenCoins(input)
                         && !unconfirmedRanges.contains(input)

@@ -28,14 +28,14 @@ final class SpendSigner {
         this.key = key;
     }
 
-    /** Logs a spend that a terminal submits. */
-    Spend createPayment(List<Input> inputs, Payee payee, PaymentId paymentId) {
-        return createSpend(inputs, payee, paymentId, OpenSpend.Kind.PAYMENT);
+    /** Logs a spend that a terminal submits. {@code consentEndMillis} is 0 for an online tap. */
+    Spend createPayment(List<Input> inputs, Payee payee, PaymentId paymentId, long consentEndMillis) {
+        return createSpend(inputs, payee, paymentId, OpenSpend.Kind.PAYMENT, consentEndMillis);
     }
 
     /** Logs a spend that the wallet submits. */
     Spend createTransfer(List<Input> inputs, Payee payee, PaymentId paymentId) {
-        return createSpend(inputs, payee, paymentId, OpenSpend.Kind.TRANSFER);
+        return createSpend(inputs, payee, paymentId, OpenSpend.Kind.TRANSFER, 0);
     }
 
     PaymentId createPaymentId() {
@@ -72,13 +72,14 @@ final class SpendSigner {
         return signPayment(open.spend);
     }
 
-    private Spend createSpend(List<Input> inputs, Payee payee, PaymentId paymentId, OpenSpend.Kind kind) {
+    private Spend createSpend(
+            List<Input> inputs, Payee payee, PaymentId paymentId, OpenSpend.Kind kind, long consentEndMillis) {
         WalletState state = store.state;
         int committeeId = state.getLock(inputs.getFirst()).lock.committeeId();
         Spend spend = new Spend(state.networkId, state.owner, committeeId, inputs, payee, paymentId);
         var time =
                 new SigningTime(store.clock.estimateSigningTimeMillis(environment), environment.getMonotonicMillis());
-        store.appendSpend(new OpenSpend(spend, kind, time));
+        store.appendSpend(new OpenSpend(spend, kind, time, consentEndMillis));
         return spend;
     }
 }

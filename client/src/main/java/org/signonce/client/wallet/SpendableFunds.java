@@ -20,6 +20,20 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
         return inputs;
     }
 
+    /** Like {@link #selectInputs}, from the locks that gateways still accept at the ledger time {@code endMillis}. */
+    List<Input> selectLastingInputs(long amount, long endMillis) {
+        List<Input> inputs = InputSelector.selectInputs(listLocks(endMillis), amount);
+        if (!inputs.isEmpty()) {
+            return inputs;
+        }
+        throw findInputs(amount).isEmpty()
+                ? explainShortfall(amount)
+                : new WalletException(
+                        WalletException.Code.CONSENT_REFUSED,
+                        "the wallet's locks expire before an offline terminal could collect %d; go online and synchronize it"
+                                .formatted(amount));
+    }
+
     boolean canPayNow(long amount) {
         long timeMillis = context.store().clock.estimateTimeMillis(context.environment());
         return !InputSelector.selectInputs(listLocks(timeMillis), amount).isEmpty();

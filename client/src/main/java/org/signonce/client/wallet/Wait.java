@@ -20,6 +20,7 @@ public record Wait(
         OFFSETS("waits until enough operators report how much of it is spent"),
         FALLBACK_TIME("is in an expired lock, and returns after its fallback time"),
         SETTLEMENT("is signed and not settled yet; it returns if its payment has failed"),
+        DEFERRED_TAP("is kept for an offline terminal; it returns after the consent unless that terminal collects it"),
         /** Only a {@link Sweep} lists it, because a debt is not part of a {@link Balance}'s funds. */
         MERCHANT_DEBT("is owed on reversed payments, and arrives once their merchants have the funds"),
         /** Only a {@link Sweep} lists it, because the merchant may capture all of it. */

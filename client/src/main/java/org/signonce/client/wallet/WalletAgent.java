@@ -2,18 +2,21 @@ package org.signonce.client.wallet;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.signonce.client.Invoice;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Challenge;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.deferred.OfflinePayment;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallFailedException;
@@ -41,6 +44,7 @@ public final class WalletAgent {
     private final SpendableFunds funds;
     private final TransferService transfers;
     private final RestoreBarrier restoreBarrier;
+    private final long maxConsentMillis;
 
     private WalletAgent(Environment environment, NetworkDirectory directory, SigningKey key, WalletConfig config) {
         NetworkParameters parameters = directory.parameters();
@@ -48,6 +52,7 @@ public final class WalletAgent {
         var committees = new CommitteeSelector(directory.committees());
         store = new WalletStore(environment, parameters, key.getPublicKey());
         state = store.state;
+        maxConsentMillis = config.maxConsentDuration().toMillis();
         context = new WalletContext(environment, key, ledger, store, new LockSchedule(parameters), committees);
         signer = new SpendSigner(environment, store, key);
         requests = new RequestIndex(store, signer);
@@ -102,9 +107,19 @@ public final class WalletAgent {
      * the wallet tracks the spend, and afterwards fails with {@code PAYMENT_ID_REUSED}.
      */
     public CompletableFuture<Payment> pay(Invoice invoice) {
-        return Futures.run(() -> state.openSpends.containsKey(invoice.paymentId())
-                ? signInvoice(invoice)
-                : funds.runWithFunds(invoice.amount(), () -> signInvoice(invoice)));
+        return payInvoice(invoice, /* givesConsent= */ false);
+    }
+
+    /** Like {@link #pay}, with a consent that is durable before it is signed. The wallet releases none of the coins before its end. */
+    public CompletableFuture<OfflinePayment> payOffline(Invoice invoice) {
+        if (!invoice.isOffline()) {
+            return CompletableFuture.failedFuture(new IllegalArgumentException("invoice is not offline; use pay"));
+        }
+        return payInvoice(invoice, /* givesConsent= */ true)
+                .thenApply(payment -> OfflinePayment.sign(
+                        payment,
+                        Objects.requireNonNull(state.openSpends.get(invoice.paymentId())).consentEndMillis,
+                        context.key()));
     }
 
     /**
@@ -220,7 +235,25 @@ public final class WalletAgent {
         return store.sealLog();
     }
 
-    private CompletableFuture<Payment> signInvoice(Invoice invoice) {
+    private CompletableFuture<Payment> payInvoice(Invoice invoice, boolean givesConsent) {
+        return Futures.run(() -> state.openSpends.containsKey(invoice.paymentId())
+                ? signInvoice(invoice, givesConsent)
+                : funds.runWithFunds(invoice.amount(), () -> signInvoice(invoice, givesConsent)));
+    }
+
+    /** A consent that ends before the last ledger time promises nothing, but must still select unexpired locks. */
+    private long computeConsentEndMillis(Invoice invoice) {
+        if (maxConsentMillis == 0) {
+            throw new WalletException(
+                    WalletException.Code.CONSENT_REFUSED,
+                    "the wallet pays no offline invoice: maxConsentDuration is 0");
+        }
+        return Math.max(
+                store.clock.ledgerTimeMillis(),
+                Math.min(invoice.consentEndMillis(), signer.estimateTimeMillis() + maxConsentMillis));
+    }
+
+    private CompletableFuture<Payment> signInvoice(Invoice invoice, boolean givesConsent) {
         Payee payee = new Payee.Account(invoice.merchant());
         OpenSpend earlier = state.openSpends.get(invoice.paymentId());
         if (earlier == null && store.hasPaid(invoice.merchant(), invoice.paymentId())) {
@@ -230,11 +263,16 @@ public final class WalletAgent {
                             .formatted(invoice.paymentId(), invoice.merchant()));
         }
         if (earlier == null) {
-            return signer.signPayment(
-                    signer.createPayment(funds.selectInputs(invoice.amount()), payee, invoice.paymentId()));
+            long consentEndMillis = givesConsent ? computeConsentEndMillis(invoice) : 0;
+            List<Input> inputs = givesConsent
+                    ? funds.selectLastingInputs(invoice.amount(), consentEndMillis)
+                    : funds.selectInputs(invoice.amount());
+            return signer.signPayment(signer.createPayment(inputs, payee, invoice.paymentId(), consentEndMillis));
         }
         if (!earlier.spend.payee().equals(payee)
                 || earlier.spend.amount() != invoice.amount()
+                // The coins of a spend without a consent may already be released.
+                || (givesConsent && earlier.consentEndMillis == 0)
                 || !state.holdsLocks(earlier.spend)) {
             throw new WalletException(
                     WalletException.Code.PAYMENT_ID_REUSED,

@@ -14,17 +14,28 @@ import org.signonce.protocol.Arguments;
  * @param preferredCommitteeId the committee for new locks while it is healthy; null lets the wallet choose
  * @param releaseDelay how long after signing the wallet has unsettled coins released. A release fails a tap that is still in
  *     progress, so this must exceed the terminals' timeout
+ * @param maxConsentDuration the longest time for which the wallet keeps coins for an offline terminal; 0 refuses every offline invoice
  */
 public record WalletConfig(
         boolean automaticMaintenance,
         long topUpThreshold,
         @Nullable Integer preferredCommitteeId,
-        Duration releaseDelay) {
+        Duration releaseDelay,
+        Duration maxConsentDuration) {
     public static final WalletConfig DEFAULT = new WalletConfig(true, 0, null);
 
     public WalletConfig {
         Arguments.requireNonNegative("topUpThreshold", topUpThreshold);
         Arguments.requireInRange("releaseDelay in seconds", releaseDelay.toSeconds(), 1, 86_400);
+        Arguments.requireInRange("maxConsentDuration in seconds", maxConsentDuration.toSeconds(), 0, 7 * 86_400);
+    }
+
+    public WalletConfig(
+            boolean automaticMaintenance,
+            long topUpThreshold,
+            @Nullable Integer preferredCommitteeId,
+            Duration releaseDelay) {
+        this(automaticMaintenance, topUpThreshold, preferredCommitteeId, releaseDelay, Duration.ofHours(24));
     }
 
     public WalletConfig(boolean automaticMaintenance, long topUpThreshold, @Nullable Integer preferredCommitteeId) {
@@ -32,18 +43,22 @@ public record WalletConfig(
     }
 
     public WalletConfig withAutomaticMaintenance(boolean enabled) {
-        return new WalletConfig(enabled, topUpThreshold, preferredCommitteeId, releaseDelay);
+        return new WalletConfig(enabled, topUpThreshold, preferredCommitteeId, releaseDelay, maxConsentDuration);
     }
 
     public WalletConfig withTopUpThreshold(long amount) {
-        return new WalletConfig(automaticMaintenance, amount, preferredCommitteeId, releaseDelay);
+        return new WalletConfig(automaticMaintenance, amount, preferredCommitteeId, releaseDelay, maxConsentDuration);
     }
 
     public WalletConfig withPreferredCommitteeId(@Nullable Integer committeeId) {
-        return new WalletConfig(automaticMaintenance, topUpThreshold, committeeId, releaseDelay);
+        return new WalletConfig(automaticMaintenance, topUpThreshold, committeeId, releaseDelay, maxConsentDuration);
     }
 
     public WalletConfig withReleaseDelay(Duration delay) {
-        return new WalletConfig(automaticMaintenance, topUpThreshold, preferredCommitteeId, delay);
+        return new WalletConfig(automaticMaintenance, topUpThreshold, preferredCommitteeId, delay, maxConsentDuration);
+    }
+
+    public WalletConfig withMaxConsentDuration(Duration duration) {
+        return new WalletConfig(automaticMaintenance, topUpThreshold, preferredCommitteeId, releaseDelay, duration);
     }
 }

@@ -17,7 +17,9 @@ public final class WalletException extends RuntimeException {
         /** No committee both takes new locks and answers with a quorum. A later attempt may succeed; a payout of a list needs a new request ID. */
         NO_COMMITTEE,
         /** The funds suffice, but are in locks that expired while the wallet was offline. {@link Balance#waits} says when they return. */
-        AWAITING_RECLAIM
+        AWAITING_RECLAIM,
+        /** The wallet gives no consent to this offline invoice: its settings forbid any, or no lock with the funds lasts long enough. */
+        CONSENT_REFUSED
     }
 
     private final Code code;

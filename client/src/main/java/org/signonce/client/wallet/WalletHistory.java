@@ -21,7 +21,12 @@ record WalletHistory(WalletContext context) {
         WalletStore store = context.store();
         long nowMillis = store.clock.estimateTimeMillis(context.environment());
         List<HistoryRecord> tracked = store.state.openSpends.reversed().values().stream()
-                .map(open -> HistoryRecord.ofSpend(open, HistoryEntry.State.PENDING, nowMillis))
+                .map(open -> HistoryRecord.ofSpend(
+                        open,
+                        open.isPromised(store.clock.ledgerTimeMillis())
+                                ? HistoryEntry.State.DEFERRED
+                                : HistoryEntry.State.PENDING,
+                        nowMillis))
                 .filter(HistoryRecord::isListed)
                 .limit(limit)
                 .toList();

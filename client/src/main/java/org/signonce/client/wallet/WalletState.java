@@ -96,7 +96,7 @@ final class WalletState implements Encodable {
         WalletState state = new WalletState(new NetworkId(Hash.readFrom(reader)), PublicKey.readFrom(reader));
         reader.readList("lock count", Integer.MAX_VALUE, input -> HeldLock.readFrom(input, version))
                 .forEach(held -> state.locks.put(held.id, held));
-        reader.readList("spend count", Integer.MAX_VALUE, OpenSpend::readFrom)
+        reader.readList("spend count", Integer.MAX_VALUE, input -> OpenSpend.readFrom(input, version))
                 .forEach(open -> state.openSpends.put(open.spend.paymentId(), open));
         reader.readList("funding count", Integer.MAX_VALUE, SignedOperation::readFrom)
                 .forEach(funding -> state.fundings.put(funding.id(), funding));
@@ -221,7 +221,7 @@ final class WalletState implements Encodable {
         addInvoice(open);
         if (openSpends.size() > MAX_OPEN_SPENDS) {
             openSpends.values().stream()
-                    .filter(oldest -> oldest.kind == OpenSpend.Kind.PAYMENT)
+                    .filter(oldest -> oldest.kind == OpenSpend.Kind.PAYMENT && oldest.consentEndMillis == 0)
                     .findFirst()
                     .ifPresent(oldest -> removeSpend(oldest.spend));
         }

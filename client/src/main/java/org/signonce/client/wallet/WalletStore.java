@@ -28,8 +28,8 @@ final class WalletStore {
     private static final String LOG_NAME = "wallet";
     private static final String ARCHIVE_NAME = "paid-invoices";
 
-    /** Versions 2 to 6 extend the checkpoint. Records of earlier versions are still read. */
-    private static final int VERSION = 6;
+    /** Versions 2 to 6 extend the checkpoint, and version 7 each spend. Records of earlier versions are still read. */
+    private static final int VERSION = 7;
 
     private static final int FIRST_VERSION_WITH_HISTORY = 4;
     private static final int FIRST_VERSION_WITH_TRANSFER_HEIGHT = 6;
@@ -92,7 +92,8 @@ final class WalletStore {
         }
         savedState = state.encode();
         savedTimeMillis = clock.ledgerTimeMillis();
-        records.forEach(record -> state.addSpend(record.body().readFully(OpenSpend::readFrom)));
+        records.forEach(record ->
+                state.addSpend(record.body().readFully(reader -> OpenSpend.readFrom(reader, record.version()))));
         spendsSinceCheckpoint = records.size();
     }
 

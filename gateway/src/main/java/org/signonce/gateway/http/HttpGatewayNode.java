@@ -91,6 +91,7 @@ public final class HttpGatewayNode implements Node {
         var accounts = new AccountHandlers(
                 environment, notes, gateway.createLedgerClient(environment, REPORT_RETRY_TIMEOUT), limiter);
         var payouts = new PayoutHandler(environment, networkId, ledger, notes, limiter);
+        var deferred = new DeferredHandlers(networkId, gateway.getDeferredService());
         return new HoldHandlers(networkId, submissions, gateway.getCaptureService())
                 .addRoutes(new Router())
                 .addRoute(HttpMethod.POST, "/v1/payments", submissions::preparePayment)
@@ -100,6 +101,9 @@ public final class HttpGatewayNode implements Node {
                 .addRoute(HttpMethod.POST, "/v1/payments/{id}/refunds", payments::prepareRefund)
                 .addRoute(HttpMethod.POST, "/v1/reversals", payments::prepareReversal)
                 .addRoute(HttpMethod.POST, "/v1/reversal-batches", payments::prepareReversalBatch)
+                .addRoute(HttpMethod.GET, "/v1/offline-policy", deferred::preparePolicy)
+                .addRoute(HttpMethod.POST, "/v1/deferred-batches", deferred::prepareCollection)
+                .addRoute(HttpMethod.GET, "/v1/double-spends", deferred::prepareReports)
                 .addRoute(HttpMethod.GET, "/v1/settlement", accounts::prepareStatus)
                 .addRoute(HttpMethod.GET, "/v1/settlement/report", accounts::prepareReport)
                 .addRoute(HttpMethod.GET, "/v1/events", new EventFeed(environment, ledger, notes, limiter)::prepareRead)

@@ -39,7 +39,7 @@ public record AcquirerGroups(List<List<Endpoint>> groups, Endpoint self) {
         return new GroupMembership(members, members.indexOf(self));
     }
 
-    List<Endpoint> listOtherGateways() {
+    public List<Endpoint> listOtherGateways() {
         return groups.stream()
                 .flatMap(List::stream)
                 .filter(gateway -> !gateway.equals(self))

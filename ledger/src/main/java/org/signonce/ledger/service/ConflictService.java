@@ -22,6 +22,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.deferred.DeferredMethods;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
@@ -62,6 +63,13 @@ public final class ConflictService {
                 },
                 (overlapped, responder) -> responder.respond(overlapped));
         serveQuery(LedgerMethods.FIND_CONFLICTS, this::findConflicts, this::sendCertificates);
+        serveQuery(
+                DeferredMethods.FIND_DOUBLE_SPENDS,
+                signed -> findConflicts(
+                        signed.spend().owner().verify(signed.id(), signed.signature())
+                                ? List.of(signed.spend())
+                                : List.of()),
+                this::sendCertificates);
     }
 
     /** Passes the result of {@code lookup} to {@code sender} once the history that it reads is loaded. */

@@ -43,6 +43,7 @@ import org.signonce.protocol.api.ledger.VoidedSpendQuery;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.deferred.DeferredMethods;
 import org.signonce.protocol.rpc.Method;
 
 /** Who may call each method that is not internal to an organization. A node refuses a method without an entry. */
@@ -192,6 +193,9 @@ public final class AccessTable {
                     define(GatewayMethods.FIND_PAYMENT, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.RECORD_ACCEPTANCE, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.GET_COIN_USE, Kind.TERMINAL, API_KEY),
+                    define(DeferredMethods.GET_OFFLINE_POLICY, Kind.TERMINAL, API_KEY),
+                    define(DeferredMethods.COLLECT_DEFERRED_TAPS, Kind.TERMINAL, API_KEY),
+                    restrict(DeferredMethods.FIND_DOUBLE_SPENDS, List.of(ACQUIRER, AUDITOR)),
                     define(GatewayMethods.FIND_ACCEPTANCE, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.GET_PAYMENT_STATUS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.COMPLETE_SPENDS, Kind.OPEN, BEARER),

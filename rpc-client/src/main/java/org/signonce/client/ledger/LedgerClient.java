@@ -68,6 +68,7 @@ import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.deferred.DeferredMethods;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -450,6 +451,11 @@ public final class LedgerClient {
 
     public void getSpendVerdicts(List<SignedSpend> spends, Consumer<CallResult<List<SpendVerdict>>> callback) {
         spendQueries.getSpendVerdicts(spends, callback);
+    }
+
+    /** See {@link DeferredMethods#FIND_DOUBLE_SPENDS}. */
+    public void findDoubleSpends(SignedSpend signed, Consumer<CallResult<CertificateBundle>> callback) {
+        caller.call(routing.getSpendPartition(signed.spend()), DeferredMethods.FIND_DOUBLE_SPENDS, signed, callback);
     }
 
     /** See {@link LedgerMethods#GET_COIN_USE}. */

@@ -2,6 +2,7 @@ package org.signonce.client.receiver;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,10 @@ public final class CommitteeRegistry {
 
     public @Nullable Committee findCommittee(int committeeId) {
         return committeesById.get(committeeId);
+    }
+
+    Collection<Committee> listCommittees() {
+        return committeesById.values();
     }
 
     /** Returns whether the last poll of the ledger succeeded. */

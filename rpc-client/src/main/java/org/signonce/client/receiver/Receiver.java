@@ -148,6 +148,18 @@ public final class Receiver {
                 committee.threshold() + extraVotes <= unconvictedCount, RefusalCode.INSUFFICIENT_VOTES);
     }
 
+    /** Returns the committees whose payments to a merchant pass {@link #checkCommittee} without extra votes. */
+    public List<Integer> listAcceptedCommitteeIds() {
+        return registry.listCommittees().stream()
+                .filter(committee -> committee.getQuorumOverlap() >= minQuorumOverlap
+                        && committee.size()
+                                        - registry.getConvictedMembers(committee)
+                                                .size()
+                                >= committee.threshold())
+                .map(Committee::id)
+                .toList();
+    }
+
     /** Returns whether {@code extraVotes} needs more members than the committee of {@code spend} has, which never changes. */
     public boolean exceedsCommitteeSize(Spend spend, int extraVotes) {
         Committee committee = registry.findCommittee(spend.committeeId());

@@ -29,6 +29,9 @@ public final class Adversaries {
                         new FallbackScenario(cheating.fallback()))
                 .filter(PeriodicScenario::isEnabled)
                 .collect(Collectors.toCollection(ArrayList::new));
+        if (cheating.offlineGates().count() > 0) {
+            scenarios.add(new OfflineGateScenario(cheating.offlineGates()));
+        }
         if (!workload.operators().isEmpty()) {
             scenarios.add(new DishonestOperators(
                     workload.operators(), workload.topology().operators()));

@@ -20,7 +20,8 @@ public record CheatingSpec(
         Rate misnamedReversals,
         Rate resubmissions,
         Rate withdrawals,
-        Fallback fallback) {
+        Fallback fallback,
+        OfflineGates offlineGates) {
     private static final long MAX_DELAY_MILLIS = 3_600_000;
 
     private static final long MAX_BURST_INTERVAL_MILLIS = 300_000;
@@ -46,7 +47,8 @@ public record CheatingSpec(
             new Rate(0),
             new Rate(0),
             new Rate(0),
-            new Fallback(0, /* leadBatches= */ 10, /* massExpiryLockCount= */ 0));
+            new Fallback(0, /* leadBatches= */ 10, /* massExpiryLockCount= */ 0),
+            new OfflineGates(0, /* tapsPerGate= */ 100, /* cheatsPerGate= */ 1, /* reconnectSeconds= */ 0));
 
     /** Attempts per second, summed over all workers. */
     public record Rate(double ratePerSecond) {
@@ -152,6 +154,21 @@ public record CheatingSpec(
             requireRange("rate_per_second", ratePerSecond, 0, 100.0);
             requireRange("lead_batches", leadBatches, 1, 10_000);
             requireRange("mass_expiry_lock_count", massExpiryLockCount, 0, 10_000_000);
+        }
+    }
+
+    /**
+     * Gates that have deferred taps before the run. A {@code count} of 0 turns them off.
+     *
+     * @param cheatsPerGate further taps whose owners settle the same coins to themselves; a gate lists its last 1,000 losses
+     * @param reconnectSeconds the offset in the measured interval at which all gates regain their uplinks
+     */
+    public record OfflineGates(int count, int tapsPerGate, int cheatsPerGate, int reconnectSeconds) {
+        public OfflineGates {
+            requireRange("count", count, 0, 1_000);
+            requireRange("taps_per_gate", tapsPerGate, 1, 50_000);
+            requireRange("cheats_per_gate", cheatsPerGate, 0, 1_000);
+            requireRange("reconnect_seconds", reconnectSeconds, 0, 3_600);
         }
     }
 
