@@ -17,7 +17,8 @@ and mark the entries that it supersedes.
 ## Decisions
 
 - [One acquirer for each account](decisions/acquirer-identity.md)
-- [One admission rule](decisions/admission-rule.md)
+- [One admission rule](decisions/admission-rule.md). **Superseded in part** by [Refusing only for a queue](decisions/refusing-only-for-a-queue.md)
+- [Refusing only for a queue](decisions/refusing-only-for-a-queue.md)
 - [Ask all operators, or ask a quorum and hedge](decisions/ask-all-or-hedge.md). **Superseded in part** by [Committees of 30 to 64](decisions/wide-committees.md) and by [Hedging after the other operators have answered](decisions/hedge-after-the-others.md)
 - [Attacks that a conviction must not hide](decisions/attacks-before-conviction.md)
 - [The merchant's back office](decisions/back-office.md)

@@ -72,6 +72,9 @@ final class LoadAdvisor {
     private static final double NEGLIGIBLE_FAILURE_RATIO = 0.02;
     private static final double MIN_SHARE = 0.05;
 
+    /** Without failures or an excess delay for this long, the terminals that ignore the advice do no harm. */
+    private static final long SATURATION_MEMORY_MILLIS = 700;
+
     /** This many periods at the least share show that terminals ignore the advice. */
     private static final int IGNORED_PERIODS = 20;
 
@@ -102,6 +105,7 @@ final class LoadAdvisor {
     private int growingPeriodCount;
     private long lastStallMillis;
     private long adviceStartMillis;
+    private long saturatedUntilMillis = Long.MIN_VALUE;
     private long outageTimeoutsUntilMillis = Long.MIN_VALUE;
     private int failingPeriodCount;
     private int outagePeriodCount;
@@ -123,13 +127,15 @@ final class LoadAdvisor {
         delaySumMillis += queueingDelayMillis;
         arrivalCount++;
         if (countedTerminals.add(terminalFingerprint)) {
-            // A terminal that takes every tap although it had time to hear the advice counts as a follower, so the
-            // share falls until the others make up for it.
-            boolean ignoresAdvice = followedPercent >= AdvisedOutcomes.ADMIT_ALL
-                    && nowMillis - adviceStartMillis >= AdvisedOutcomes.VALIDITY_MILLIS;
-            double followedShare = followedPercent <= 0 || ignoresAdvice
-                    ? share
-                    : Math.min(1, (double) followedPercent / AdvisedOutcomes.ADMIT_ALL);
+            // While the queue lasts, a terminal that takes every tap although it had time to hear the advice counts as
+            // a
+            // follower, so the share falls until the others make up for it.
+            boolean takesAllTaps = followedPercent <= 0 || followedPercent >= AdvisedOutcomes.ADMIT_ALL;
+            boolean ignoresAdvice = takesAllTaps
+                    && nowMillis < saturatedUntilMillis
+                    && (followedPercent <= 0 || nowMillis - adviceStartMillis >= AdvisedOutcomes.VALIDITY_MILLIS);
+            double followedShare =
+                    ignoresAdvice ? share : takesAllTaps ? 1 : (double) followedPercent / AdvisedOutcomes.ADMIT_ALL;
             inverseShareSum += 1 / Math.max(MIN_SHARE, followedShare);
         }
     }
@@ -247,6 +253,7 @@ final class LoadAdvisor {
             }
             unsaturatedPeriodCount = 0;
             saturatedThroughput = throughput;
+            saturatedUntilMillis = periodStartMillis + SATURATION_MEMORY_MILLIS;
             targetCount =
                     (isFailing ? throughput : capacity) * (1 - Math.clamp(excessDelayMillis / DRAIN_MILLIS, 0, 0.5));
         } else {

@@ -9,7 +9,7 @@ import org.signonce.runtime.Environment;
  */
 final class BacklogPacer {
     /** A pause is this many times as long as the event loop stayed busy after the submission. */
-    private static final int PAUSE_FACTOR = 4;
+    private static final int PAUSE_FACTOR = 6;
 
     private static final long MAX_PAUSE_NANOS = 1_000_000_000;
 

@@ -132,6 +132,27 @@ class LoadAdvisorTest {
         assertThat(advisor.getAdmitPercent()).isEqualTo(100);
     }
 
+    /** A terminal follows the advice only after one of its own taps has failed, so most take every tap. */
+    @Test
+    void adviceThatFewTerminalsFollowEndsWithTheQueue() {
+        for (int period = 0; period < 60; period++) {
+            for (int terminal = 0; terminal < USUAL_RATE; terminal++) {
+                recordTap(terminal, 100, terminal % 5 == 0 ? OVERLOADED : PaymentOutcome.ACCEPTED);
+            }
+            nowMillis += PERIOD_MILLIS;
+        }
+        assertThat(advisor.getAdmitPercent()).isLessThan(20);
+
+        for (int period = 0; period < 20; period++) {
+            for (int terminal = 0; terminal < USUAL_RATE; terminal++) {
+                recordTap(terminal, 100, PaymentOutcome.ACCEPTED);
+            }
+            nowMillis += PERIOD_MILLIS;
+        }
+
+        assertThat(advisor.getAdmitPercent()).isEqualTo(100);
+    }
+
     /** Afterwards, the counts cover these periods only. */
     private void runPeriods(int periodCount, int rate) {
         acceptedCount = 0;

@@ -19,10 +19,10 @@ class BacklogPacerTest {
     private final BacklogPacer pacer = new BacklogPacer(environment, () -> resumeCount++);
 
     @Test
-    void pausesFourTimesAsLongAsTheEventLoopStaysBusy() {
+    void pausesSixTimesAsLongAsTheEventLoopStaysBusy() {
         sendSubmission(Duration.ofMillis(10));
 
-        simulation.runFor(Duration.ofMillis(49));
+        simulation.runFor(Duration.ofMillis(69));
         assertThat(pacer.isPaused()).isTrue();
         simulation.runFor(Duration.ofMillis(2));
         assertThat(pacer.isPaused()).isFalse();
@@ -39,7 +39,7 @@ class BacklogPacerTest {
 
         simulation.runFor(Duration.ofMillis(20));
         sendSubmission(Duration.ofMillis(10));
-        simulation.runFor(Duration.ofMillis(49));
+        simulation.runFor(Duration.ofMillis(69));
 
         assertThat(pacer.isPaused()).isTrue();
         assertThat(resumeCount).isZero();
