@@ -302,7 +302,8 @@ public final class GatewayNode implements Node {
                         releases,
                         receiver.getTimeBound(),
                         homes,
-                        weights)
+                        weights,
+                        health)
                 .registerMethods();
         environment
                 .getMetrics()

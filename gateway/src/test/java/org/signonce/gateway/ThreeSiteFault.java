@@ -14,6 +14,7 @@ enum ThreeSiteFault {
     SITE_0_LOST(fleet -> fleet.pauseSite(0)),
     SITE_1_LOST(fleet -> fleet.pauseSite(1)),
     SITE_2_LOST(fleet -> fleet.pauseSite(2)),
+    SITE_0_LOST_AND_SURVIVOR_STARVED(fleet -> combine(fleet.pauseSite(0), fleet.starveGateway(1, 0.5, 20))),
     GATEWAY_PAUSED(fleet -> {
         fleet.getGatewayMachine(2).pause();
         return fleet.getGatewayMachine(2)::resume;
@@ -55,18 +56,20 @@ enum ThreeSiteFault {
         fleet.resetRequestCounts();
         fleet.runLoad(END_SECONDS - START_SECONDS);
         Map<String, Integer> requestCounts = fleet.getRequestCountsByMethod();
+        double paymentIdMillis = fleet.computeStageMillis("payment_id");
         fault.cancel();
         fleet.runLoad(LOAD_SECONDS - END_SECONDS);
         fleet.finishTaps();
         System.out.printf(
-                "%s, seed %d:%n  first 3 s: %s%n  next 4 s:  %s%n  after it:  %s%n  requests for its %d taps: %s%n",
+                "%s, seed %d:%n  first 3 s: %s%n  next 4 s:  %s%n  after it:  %s%n  requests for its %d taps: %s%n  wait for payment IDs until its end: %.1f ms%n",
                 this,
                 seed,
                 ThreeSiteFleet.describeAttempts(fleet.listAttempts(START_SECONDS - 1, START_SECONDS + 3)),
                 ThreeSiteFleet.describeAttempts(fleet.listAttempts(START_SECONDS + 3, END_SECONDS)),
                 ThreeSiteFleet.describeAttempts(fleet.listAttempts(END_SECONDS, LOAD_SECONDS)),
                 fleet.listAttempts(START_SECONDS, END_SECONDS).size(),
-                requestCounts);
+                requestCounts,
+                paymentIdMillis);
         return fleet;
     }
 

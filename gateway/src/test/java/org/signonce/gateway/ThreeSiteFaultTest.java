@@ -29,7 +29,7 @@ class ThreeSiteFaultTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SITE_0_LOST, 0", "SITE_1_LOST, 1", "SITE_2_LOST, 2"})
+    @CsvSource({"SITE_0_LOST, 0", "SITE_1_LOST, 1", "SITE_2_LOST, 2", "SITE_0_LOST_AND_SURVIVOR_STARVED, 0"})
     void terminalsOfALostSiteRecoverWithinASecondAndTheOthersKeepPaying(ThreeSiteFault fault, int lostSite) {
         ThreeSiteFleet fleet = fault.runFleet(SEED);
 

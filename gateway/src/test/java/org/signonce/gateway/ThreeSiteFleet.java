@@ -17,6 +17,7 @@ import org.signonce.client.terminal.TerminalConfig;
 import org.signonce.client.terminal.TerminalHost;
 import org.signonce.client.terminal.TerminalObserver;
 import org.signonce.gateway.GatewayFixture.Payer;
+import org.signonce.gateway.replication.HomeMethods;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
@@ -103,6 +104,11 @@ final class ThreeSiteFleet {
         simulation.getNetwork().addObserver(message -> {
             if (message.isRequest() && message.source().host().startsWith("terminal")) {
                 requestCountsByMethod.merge(message.request().method().name(), 1, Integer::sum);
+            } else if (message.isRequest() && message.hasMethod(HomeMethods.DECIDE)) {
+                boolean isInSite =
+                        sitesByEndpoint.get(message.source()).equals(sitesByEndpoint.get(message.destination()));
+                requestCountsByMethod.merge(
+                        isInSite ? "decisions in the site" : "decisions elsewhere", 1, Integer::sum);
             }
         });
     }
@@ -218,9 +224,22 @@ final class ThreeSiteFleet {
         requestCountsByMethod.clear();
     }
 
-    /** Returns how many requests the terminals have sent since the last reset. */
+    /** Returns how many requests the terminals have sent, and how many payment ID decisions the gateways have requested, since the last reset. */
     Map<String, Integer> getRequestCountsByMethod() {
         return new TreeMap<>(requestCountsByMethod);
+    }
+
+    /** Returns the mean time that the accepted payments have spent in {@code stage}. */
+    double computeStageMillis(String stage) {
+        return 1e3
+                * sumMetric("signonce_gateway_stage_seconds_sum{stage=\"" + stage + "\"}")
+                / sumMetric("signonce_gateway_stage_seconds_count{stage=\"" + stage + "\"}");
+    }
+
+    private double sumMetric(String sampleName) {
+        return fixture.metricsByGateway.values().stream()
+                .mapToDouble(metrics -> metrics.collectSamples().getOrDefault(sampleName, 0.0))
+                .sum();
     }
 
     static double computeSuccessRatio(Stream<Attempt> selected) {

@@ -392,7 +392,9 @@ final class AccessProbe implements AutoCloseable {
                     callName,
                     CLOCK_METHODS.contains(method)
                             ? ""
-                            : answer.replaceAll("(?i)(height|signature|percent|endKeyHash|timeBoundMillis)=\\w+", ""));
+                            : answer.replaceAll(
+                                    "(?i)(height|signature|percent|endKeyHash|allowsHedges|timeBoundMillis)=\\w+|weights=\\[.*\\],",
+                                    ""));
             return Stream.of("UNAVAILABLE", "OVERLOADED", "IN_PROGRESS").noneMatch(answer::contains);
         });
     }

@@ -34,7 +34,7 @@ final class GatewayLink {
     private static final long MAX_SILENCE_MILLIS = 4_000;
 
     /** Every reply renews the weights, so an outdated one costs one payment a detour. */
-    private static final long WEIGHT_VALIDITY_MILLIS = 10_000;
+    static final long WEIGHT_VALIDITY_MILLIS = 10_000;
 
     /** A gateway that is reported silent for longer may restart, so it must answer a probe before it gets payments again. */
     private static final long MAX_REPORTED_SILENCE_MILLIS = 1_000;

@@ -3,7 +3,7 @@ package org.signonce.client.dispatch;
 import org.signonce.runtime.Environment;
 
 /**
- * Bounds the hedges that turn out to be wasted, because the first gateway was only slow. A slow network would otherwise get a tenth more
+ * Bounds the hedges that turn out to be wasted, because the first gateway answered before any other had accepted. A slow network would otherwise get a tenth more
  * requests. Hedges that save a payment are free, so the budget does not limit the reaction to a gateway that has failed.
  */
 final class HedgeBudget {
@@ -23,11 +23,11 @@ final class HedgeBudget {
         this.lastDecayMillis = environment.getMonotonicMillis();
     }
 
-    /** Records a payment that its first gateway has decided. */
-    void recordPayment(boolean wasHedged) {
+    /** Records a payment whose first attempt has ended. */
+    void recordPayment(boolean hasWastedHedge) {
         decayCounts();
         paymentCount++;
-        wastedCount += wasHedged ? 1 : 0;
+        wastedCount += hasWastedHedge ? 1 : 0;
     }
 
     boolean allowsHedge() {

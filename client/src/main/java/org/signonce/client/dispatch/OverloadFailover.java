@@ -5,7 +5,8 @@ import org.signonce.runtime.Environment;
 
 /**
  * Moves a terminal's next taps away from a gateway that is short of capacity, so that one slow machine does not throttle them. That adds no
- * request. If the other gateway advises against taps too, the whole network is overloaded, and the terminal returns.
+ * request. If the other gateway advises against taps too, the whole network is overloaded, and the terminal returns. It is not used
+ * while the gateways allow no hedges.
  */
 final class OverloadFailover {
     private static final long AVOIDANCE_MILLIS = 1_500;

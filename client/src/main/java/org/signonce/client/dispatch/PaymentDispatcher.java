@@ -181,6 +181,12 @@ public final class PaymentDispatcher {
         }
     }
 
+    /** Without weights, only second attempts show which gateway is slow. A reduced weight shows that another gateway has capacity. */
+    private boolean allowsSecondAttempt(GatewayLink link) {
+        boolean mayHelp = follower.allowsHedges() || link.getWeightPercent() < GatewayWeight.FULL_PERCENT;
+        return !follower.isEnabled() || (mayHelp && hedgeBudget.allowsHedge());
+    }
+
     private void sendCalls() {
         while (!unsentCalls.isEmpty()) {
             unsentCalls.pollFirstEntry().getValue().send();
@@ -284,8 +290,7 @@ public final class PaymentDispatcher {
         private void handleTimer(long hedgeMillis) {
             long nowMillis = environment.getMonotonicMillis();
             expireDispatches(nowMillis);
-            // Without weights, only hedges show which gateway is slow.
-            if (nowMillis >= hedgeMillis && (hedgeBudget.allowsHedge() || !follower.isEnabled())) {
+            if (nowMillis >= hedgeMillis && allowsSecondAttempt(link)) {
                 hedgeDispatches();
             }
             scheduleTimer(nowMillis, nowMillis >= hedgeMillis ? Long.MAX_VALUE : hedgeMillis);
@@ -326,7 +331,11 @@ public final class PaymentDispatcher {
                 link.recordAnswer();
                 recordLatency(dispatch, link, outcome, nowMillis - sentMillis);
             }
+            if (link.endpoint.equals(dispatch.gateways.getFirst())) {
+                hedgeBudget.recordPayment(dispatch.isHedged && !dispatch.isAccepted);
+            }
             if (!isUnavailable
+                    && follower.allowsHedges()
                     && dispatch.request.credential() != null
                     && link.endpoint.equals(dispatch.gateways.getFirst())) {
                 failover.recordAnswer(
@@ -344,14 +353,11 @@ public final class PaymentDispatcher {
             if (isLate) {
                 finishAtDeadline(dispatch);
             } else if (outcome.isAccepted() || (refusal != null && !refusal.isRetryable())) {
-                int attemptIndex = dispatch.gateways.indexOf(link.endpoint);
-                if (attemptIndex == 0) {
-                    hedgeBudget.recordPayment(dispatch.isHedged);
-                }
-                recordSilence(dispatch, attemptIndex);
+                recordSilence(dispatch, dispatch.gateways.indexOf(link.endpoint));
                 dispatch.finish(outcome);
             } else {
-                boolean hasTimeLeft = dispatch.deadlineMillis - nowMillis > 2 * REPLY_MARGIN_MILLIS;
+                boolean mayRepeat = dispatch.deadlineMillis - nowMillis > 2 * REPLY_MARGIN_MILLIS
+                        && (dispatch.request.credential() == null || allowsSecondAttempt(link));
                 // A gateway that drains the backlog of its pause refuses taps for which its peers have capacity.
                 boolean needsHedge = refusal == RefusalCode.OVERLOADED
                         && dispatch.request.credential() != null
@@ -362,7 +368,7 @@ public final class PaymentDispatcher {
                 boolean mayPassElsewhere =
                         outcome.status() == PaymentOutcome.Status.PENDING && outcome.reason() != RefusalCode.CONFLICT;
                 boolean isRetried =
-                        (isUnavailable || ((needsHedge || mayPassElsewhere) && hasTimeLeft)) && queueAttempt(dispatch);
+                        (isUnavailable || ((needsHedge || mayPassElsewhere) && mayRepeat)) && queueAttempt(dispatch);
                 if (!isRetried && dispatch.unansweredCount == 0) {
                     dispatch.finish(outcome);
                 }

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.api.gateway.GatewayWeight;
+import org.signonce.protocol.api.gateway.WeightedOutcomes;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
@@ -18,6 +19,7 @@ final class WeightFollower implements GatewayClient.AdviceFollower {
     private final TapThrottle throttle;
     private final Consumer<List<GatewayWeight>> weightListener;
     private boolean isEnabled;
+    private long hedgesForbiddenUntilMillis = Long.MIN_VALUE;
     private long nextQueryMillis = Long.MIN_VALUE;
 
     WeightFollower(Environment environment, TapThrottle throttle, Consumer<List<GatewayWeight>> weightListener) {
@@ -30,6 +32,17 @@ final class WeightFollower implements GatewayClient.AdviceFollower {
         return isEnabled;
     }
 
+    boolean allowsHedges() {
+        return environment.getMonotonicMillis() >= hedgesForbiddenUntilMillis;
+    }
+
+    private void handleReply(WeightedOutcomes reply) {
+        hedgesForbiddenUntilMillis = reply.allowsHedges()
+                ? Long.MIN_VALUE
+                : environment.getMonotonicMillis() + GatewayLink.WEIGHT_VALIDITY_MILLIS;
+        weightListener.accept(reply.weights());
+    }
+
     /** Asks {@code gateway} whether weights are available, unless that is known or has been asked recently. */
     void queryAvailability(Endpoint gateway) {
         if (isEnabled || environment.getMonotonicMillis() < nextQueryMillis) {
@@ -37,16 +50,16 @@ final class WeightFollower implements GatewayClient.AdviceFollower {
         }
         nextQueryMillis = environment.getMonotonicMillis() + QUERY_INTERVAL.toMillis();
         new GatewayClient(environment).fetchWeights(gateway, QUERY_INTERVAL, result -> {
-            if (result instanceof CallResult.Success<List<GatewayWeight>>(List<GatewayWeight> weights)) {
+            if (result instanceof CallResult.Success<WeightedOutcomes>(WeightedOutcomes reply)) {
                 isEnabled = true;
-                weightListener.accept(weights);
+                handleReply(reply);
             }
         });
     }
 
     @Override
-    public @Nullable Consumer<List<GatewayWeight>> findWeightListener() {
-        return isEnabled ? weightListener : null;
+    public @Nullable Consumer<WeightedOutcomes> findWeightListener() {
+        return isEnabled ? this::handleReply : null;
     }
 
     @Override

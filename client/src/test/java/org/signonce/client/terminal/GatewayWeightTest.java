@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.dispatch.PaymentDispatcher;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
@@ -104,6 +105,25 @@ class GatewayWeightTest {
         fixture.getMachine(ownGateway).pause();
 
         dispatchPayment();
+    }
+
+    @Test
+    void sendsEachTapOnceAndToItsOwnGatewayWhileHedgesAreNotAllowed() {
+        gateways.allowsHedges = false;
+        dispatchPayment();
+        gateways.submissions.clear();
+
+        for (PaymentOutcome outcome : List.of(
+                PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED), PaymentOutcome.PENDING, PaymentOutcome.ACCEPTED)) {
+            gateways.paymentOutcome = outcome;
+            gateways.delayByGateway.put(ownGateway, Duration.ofMillis(outcome.isAccepted() ? 250 : 20));
+            assertThat(fixture.simulation.<PaymentOutcome>await(this::startPayment))
+                    .isEqualTo(outcome);
+        }
+
+        assertThat(gateways.submissions)
+                .map(ScriptedGateways.Submission::gateway)
+                .containsExactly(ownGateway, ownGateway, ownGateway);
     }
 
     private long countOwnSelectionsOfThousand() {

@@ -53,6 +53,7 @@ final class ScriptedGateways {
     ErrorCode lookupError = ErrorCode.UNAVAILABLE;
 
     boolean lacksReversalMethod;
+    boolean allowsHedges = true;
 
     /** Null for gateways of a release without weights. */
     Map<Endpoint, Integer> weightPercentByGateway;
@@ -109,8 +110,8 @@ final class ScriptedGateways {
                     endpoint,
                     environment,
                     advised.requests(),
-                    outcomes -> responder.respond(
-                            new WeightedOutcomes(new AdvisedOutcomes(outcomes, admitPercent), listWeights())));
+                    outcomes -> responder.respond(new WeightedOutcomes(
+                            new AdvisedOutcomes(outcomes, admitPercent), listWeights(), allowsHedges)));
         });
         environment.getNetwork().register(GatewayMethods.GET_PENDING_REASONS, (_, spends, responder) -> {
             PaymentOutcome outcome = outcomeByGateway.getOrDefault(endpoint, paymentOutcome);

@@ -28,11 +28,11 @@ import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.GatewayMethods;
-import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.api.gateway.WeightedOutcomes;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
@@ -212,7 +212,7 @@ final class WarmUpTraffic {
         public void recordAdvice(int admitPercent) {}
 
         @Override
-        public Consumer<List<GatewayWeight>> findWeightListener() {
+        public Consumer<WeightedOutcomes> findWeightListener() {
             return _ -> {};
         }
     }

@@ -15,9 +15,16 @@ import org.signonce.protocol.rpc.Method;
  * @param tailLatencyMillis see {@link WeightController#getTailLatencyMillis}
  * @param silentMemberMask has the bit of each member index in the sender's group that the sender does not hear
  * @param isBusy whether the sender has enough payments to need heartbeats in its lane
+ * @param hasSlowHeartbeats whether each peer that the sender hears answers late. That shows a lack of CPU time or bandwidth at the sender
+ *     or at all those peers, and cannot be caused by the lane's shards.
  */
 public record HealthReport(
-        int gatewayId, int weightPercent, int tailLatencyMillis, int silentMemberMask, boolean isBusy)
+        int gatewayId,
+        int weightPercent,
+        int tailLatencyMillis,
+        int silentMemberMask,
+        boolean isBusy,
+        boolean hasSlowHeartbeats)
         implements Encodable {
     /** The response is the receiver's tail latency. */
     public static final Method<HealthReport, Long> METHOD = new Method<>(
@@ -33,6 +40,7 @@ public record HealthReport(
                 reader.readBoundedInt("weightPercent", GatewayWeight.FULL_PERCENT),
                 reader.readBoundedInt("tailLatencyMillis", Integer.MAX_VALUE),
                 reader.readBoundedInt("silentMemberMask", Byte.MAX_VALUE),
+                reader.readBoolean(),
                 reader.readBoolean());
     }
 
@@ -46,6 +54,7 @@ public record HealthReport(
                 .writeVarint(weightPercent)
                 .writeVarint(tailLatencyMillis)
                 .writeVarint(silentMemberMask)
-                .writeBoolean(isBusy);
+                .writeBoolean(isBusy)
+                .writeBoolean(hasSlowHeartbeats);
     }
 }

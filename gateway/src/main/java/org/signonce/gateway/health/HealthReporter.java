@@ -43,6 +43,15 @@ public final class HealthReporter {
     /** A smaller change of the weight waits for the next periodic broadcast. */
     private static final int MIN_BROADCAST_CHANGE_PERCENT = 15;
 
+    private static final long SLOW_HEARTBEAT_MILLIS = 12;
+    private static final double DELAY_GAIN = 0.1;
+
+    /** The delay ends once payments have moved away, and they should return only as fast as the weight rises. */
+    private static final long SLOW_HEARTBEAT_MEMORY_MILLIS = 3_000;
+
+    /** Terminals hedge after half of the deadline. */
+    private static final double FAST_SHARE = 0.47;
+
     /** What a standby adds to a payment by forwarding it, besides the round trip between the sites. */
     private static final long FORWARDING_MILLIS = 15;
 
@@ -65,8 +74,10 @@ public final class HealthReporter {
     private final Map<Endpoint, Long> tailLatencyMillisByGateway = new HashMap<>();
     private final WeightController controller;
     private boolean isTicking;
+    private boolean isHedgeUseful = true;
     private int tapCount;
     private long tapCountExpiryMillis = Long.MIN_VALUE;
+    private long slowHeartbeatsUntilMillis = Long.MIN_VALUE;
     private long refusingUntilMillis = Long.MIN_VALUE;
     private long busyUntilMillis = Long.MIN_VALUE;
     private long laneBusyUntilMillis = Long.MIN_VALUE;
@@ -74,12 +85,16 @@ public final class HealthReporter {
     private long nextBroadcastMillis = Long.MIN_VALUE;
     private int broadcastPercent = GatewayWeight.FULL_PERCENT;
     private int broadcastSilentMask;
+    private boolean hasBroadcastSlowHeartbeats;
 
     private static final class Peer {
         final Endpoint endpoint;
         final int id;
         final int memberIndex;
         int ticksUntilSilence;
+
+        /** The mean time by which the heartbeats' round trips exceed the usual one. */
+        double heartbeatDelayMillis;
 
         @Nullable
         HealthReport report;
@@ -160,6 +175,11 @@ public final class HealthReporter {
         }
     }
 
+    /** Returns whether most gateways of this lane answer well before a terminal's hedge delay, so that a hedge is rare and can succeed. A gateway that hears no peer is probably cut off, and allows them too. */
+    public boolean allowsHedges() {
+        return !isTicking || isHedgeUseful;
+    }
+
     private void handleReport(HealthReport report) {
         table.recordReport(report);
         for (Peer peer : peers) {
@@ -213,9 +233,20 @@ public final class HealthReporter {
                         controller.getPercent(),
                         getTailLatencyMillis(),
                         silentMask,
-                        nowMillis < busyUntilMillis),
+                        nowMillis < busyUntilMillis,
+                        nowMillis < slowHeartbeatsUntilMillis),
                 isReportedSilent || !backupLanes.isEmpty());
+        isHedgeUseful = 2 * countFastMembers() > peers.size() + 1 || Integer.bitCount(silentMask) == peers.size();
         environment.schedule(TICK_INTERVAL, this::runTick);
+    }
+
+    private int countFastMembers() {
+        double maxMillis = FAST_SHARE * deadlineMillis;
+        int fastCount = getTailLatencyMillis() <= maxMillis ? 1 : 0;
+        for (Peer peer : peers) {
+            fastCount += peer.report != null && peer.report.tailLatencyMillis() <= maxMillis ? 1 : 0;
+        }
+        return fastCount;
     }
 
     private boolean isOverloaded() {
@@ -256,19 +287,40 @@ public final class HealthReporter {
         return alternativeMillis;
     }
 
+    private void sendHeartbeat(Peer peer, EncodedRequest<Long> request) {
+        long startMillis = environment.getMonotonicMillis();
+        environment.getNetwork().call(peer.endpoint, request, CALL_TIMEOUT, result -> {
+            long nowMillis = environment.getMonotonicMillis();
+            long delayMillis = nowMillis - startMillis - homes.getRoundTripMillis(peer.endpoint);
+            if (result instanceof CallResult.Success) {
+                peer.heartbeatDelayMillis += DELAY_GAIN
+                        * (Math.clamp(delayMillis, 0, 4 * SLOW_HEARTBEAT_MILLIS) - peer.heartbeatDelayMillis);
+                if (peers.stream()
+                        .allMatch(other ->
+                                other.ticksUntilSilence == 0 || other.heartbeatDelayMillis > SLOW_HEARTBEAT_MILLIS)) {
+                    slowHeartbeatsUntilMillis = nowMillis + SLOW_HEARTBEAT_MEMORY_MILLIS;
+                }
+            }
+        });
+    }
+
     private void sendReport(HealthReport report, boolean isLaneImpaired) {
         long nowMillis = environment.getMonotonicMillis();
         table.recordReport(report);
         EncodedRequest<Long> request = EncodedRequest.of(HealthReport.METHOD, report);
-        peers.forEach(peer -> environment.getNetwork().call(peer.endpoint, request, CALL_TIMEOUT, _ -> {}));
+        peers.forEach(peer -> sendHeartbeat(peer, request));
         boolean hasChanged = report.silentMemberMask() != broadcastSilentMask
+                || report.hasSlowHeartbeats() != hasBroadcastSlowHeartbeats
                 || Math.abs(report.weightPercent() - broadcastPercent) >= MIN_BROADCAST_CHANGE_PERCENT;
-        boolean needsRenewal =
-                broadcastPercent < GatewayWeight.FULL_PERCENT || broadcastSilentMask != 0 || isLaneImpaired;
+        boolean needsRenewal = broadcastPercent < GatewayWeight.FULL_PERCENT
+                || broadcastSilentMask != 0
+                || hasBroadcastSlowHeartbeats
+                || isLaneImpaired;
         if (hasChanged || (needsRenewal && nowMillis >= nextBroadcastMillis)) {
             nextBroadcastMillis = nowMillis + BROADCAST_INTERVAL_MILLIS;
             broadcastPercent = report.weightPercent();
             broadcastSilentMask = report.silentMemberMask();
+            hasBroadcastSlowHeartbeats = report.hasSlowHeartbeats();
             for (Endpoint gateway : otherLaneGateways) {
                 environment.getNetwork().call(gateway, request, CALL_TIMEOUT, result -> {
                     if (result instanceof CallResult.Success<Long>(Long tailLatencyMillis)) {

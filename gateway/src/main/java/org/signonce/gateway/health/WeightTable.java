@@ -105,20 +105,33 @@ public final class WeightTable {
     }
 
     /**
-     * Returns the lanes whose gateways take the payments that exceed every weight in {@code lane}. It has none while all its gateways
-     * are of use, because a delay that three gateways share is not theirs.
+     * Returns the lanes whose gateways take the payments that exceed every weight in {@code lane}. A backup has fewer impaired gateways
+     * than {@code lane}. Between lanes that have equally many, as after the loss of a site, a difference in latency is that of their shards.
      */
     public List<Integer> listBackupLanes(int lane, int laneCount) {
         updateWeightsIfExpired();
-        long nowMillis = environment.getMonotonicMillis();
-        if (groups.get(lane).stream()
-                .map(gatewaysByEndpoint::get)
-                .allMatch(member -> nowMillis < member.uselessFromMillis)) {
-            return List.of();
-        }
-        return IntStream.rangeClosed(1, Math.min(BACKUP_LANE_COUNT, laneCount - 1))
+        int impairedCount = countImpairedMembers(lane);
+        return IntStream.range(1, impairedCount == 0 ? 1 : laneCount)
                 .mapToObj(distance -> (lane + distance) % laneCount)
+                .filter(candidate -> countImpairedMembers(candidate) < impairedCount)
+                .limit(BACKUP_LANE_COUNT)
                 .toList();
+    }
+
+    /** Slow heartbeats count only in a lane that already lacks a gateway, because an overload of the whole network causes them too. */
+    private int countImpairedMembers(int lane) {
+        long nowMillis = environment.getMonotonicMillis();
+        int uselessCount = 0;
+        int slowCount = 0;
+        for (Gateway member :
+                groups.get(lane).stream().map(gatewaysByEndpoint::get).toList()) {
+            if (nowMillis >= member.uselessFromMillis) {
+                uselessCount++;
+            } else if (member.report != null && member.report.hasSlowHeartbeats()) {
+                slowCount++;
+            }
+        }
+        return uselessCount == 0 ? 0 : uselessCount + slowCount;
     }
 
     /** Ignores a gateway that the network directory does not list yet. */

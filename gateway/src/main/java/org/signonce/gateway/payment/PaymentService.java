@@ -56,7 +56,7 @@ public final class PaymentService {
     /** Deadlines within one batch are checked at most this often. */
     private static final long DEADLINE_RESOLUTION_MILLIS = 5;
 
-    /** How long a certificate waits for the payment IDs of its batch's other homes. Each further bundle repeats the signed root of every voter. */
+    /** How long a certificate waits for the payment IDs of its batch's other homes, if its own ID was late or most are still open. Each further bundle repeats the signed root of every voter. */
     private static final Duration BUNDLE_LINGER = Duration.ofMillis(8);
 
     private final Environment environment;
@@ -303,7 +303,7 @@ public final class PaymentService {
                     batch,
                     CollectionPurpose.ACCEPTANCE,
                     Duration.ofMillis(latestDeadlineMillis - nowMillis),
-                    decided -> storeCertified(decided, running, running.openQueryCount > 0));
+                    decided -> storeCertified(decided, running, 2 * running.openQueryCount > admitted.size()));
         }
     }
 

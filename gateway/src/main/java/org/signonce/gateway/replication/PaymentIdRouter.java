@@ -5,6 +5,7 @@ import static org.signonce.gateway.store.PaymentIdEntries.CONTESTED;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,8 @@ final class PaymentIdRouter implements PaymentIdDecider {
     /** A member with a lower weight is slow so often that a more distant one decides sooner. */
     private static final int MIN_WEIGHT_PERCENT = 50;
 
+    private static final double DECISION_TIME_GAIN = 0.1;
+
     private final Environment environment;
     private final NetworkId networkId;
     private final AcquirerGroups groups;
@@ -62,6 +65,10 @@ final class PaymentIdRouter implements PaymentIdDecider {
     private final ToIntFunction<Endpoint> getWeightPercent;
     private final Map<Endpoint, WriteLatency> latenciesByMember = new HashMap<>();
     private final List<Query> unsentQueries = new ArrayList<>();
+
+    /** Without the round trip to the member. */
+    private final double[] meanDecisionMillisByHome;
+
     private int openQueryCount;
 
     private final class Query {
@@ -114,6 +121,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
         this.localMember = localMember;
         this.monitor = monitor;
         this.transport = transport;
+        this.meanDecisionMillisByHome = new double[groups.getGroupCount()];
         this.getWeightPercent = getWeightPercent;
     }
 
@@ -196,6 +204,20 @@ final class PaymentIdRouter implements PaymentIdDecider {
 
     private WriteLatency getLatency(Endpoint member) {
         return latenciesByMember.computeIfAbsent(member, _ -> new WriteLatency());
+    }
+
+    private void recordDecisionTime(int home, long decisionMillis) {
+        meanDecisionMillisByHome[home] += DECISION_TIME_GAIN
+                * (Math.clamp(decisionMillis, 0, MIN_CALL_TIMEOUT_MILLIS) - meanDecisionMillisByHome[home]);
+    }
+
+    /**
+     * Returns the mean time of a decision at the homes other than {@code home}. A member is late only if it is slower than that, so a slow
+     * network does not send its questions to more distant members, which are slower still.
+     */
+    private long computeUsualMillis(int home) {
+        double sumMillis = Arrays.stream(meanDecisionMillisByHome).sum() - meanDecisionMillisByHome[home];
+        return Math.round(sumMillis / Math.max(1, meanDecisionMillisByHome.length - 1));
     }
 
     /** The questions for one home. */
@@ -300,7 +322,11 @@ final class PaymentIdRouter implements PaymentIdDecider {
                 timeoutMillis = Math.max(timeoutMillis, hasReadyMember ? query.deadlineMillis - startMillis : 0);
             }
             WriteLatency.Write write = getLatency(member)
-                    .startWrite(startMillis, Math.min(monitor.getRoundTripMillis(member), MIN_CALL_TIMEOUT_MILLIS));
+                    .startWrite(
+                            startMillis,
+                            Math.min(
+                                    monitor.getRoundTripMillis(member) + computeUsualMillis(home),
+                                    MIN_CALL_TIMEOUT_MILLIS));
             if (!isProbe) {
                 hedgeTimer = environment.schedule(write.getHedgeDelay(), () -> {
                     write.recordLateness();
@@ -312,6 +338,8 @@ final class PaymentIdRouter implements PaymentIdDecider {
                 if (result instanceof CallResult.Success<DecisionReply>(DecisionReply reply)) {
                     write.recordSuccess(
                             environment.getMonotonicMillis(), asked.stream().anyMatch(query -> !query.isFinished));
+                    recordDecisionTime(
+                            home, environment.getMonotonicMillis() - startMillis - monitor.getRoundTripMillis(member));
                     handleReply(asked, reply);
                 } else {
                     write.recordFailure();

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.client.receiver.LedgerTimeBound;
 import org.signonce.gateway.config.GatewayConfig;
+import org.signonce.gateway.health.HealthReporter;
 import org.signonce.gateway.health.WeightTable;
 import org.signonce.gateway.lane.LaneMethods;
 import org.signonce.gateway.lane.LaneMethods.ForwardReply;
@@ -49,6 +50,7 @@ public final class GatewayRpcServer {
     private final LedgerTimeBound timeBound;
     private final PaymentIdHomes homes;
     private final WeightTable weights;
+    private final HealthReporter health;
     private final PendingReasons pendingReasons = new PendingReasons();
 
     public GatewayRpcServer(
@@ -62,7 +64,8 @@ public final class GatewayRpcServer {
             ReleaseService releases,
             LedgerTimeBound timeBound,
             PaymentIdHomes homes,
-            WeightTable weights) {
+            WeightTable weights,
+            HealthReporter health) {
         this.environment = environment;
         this.replyLinger = Duration.ofMillis(config.replyLingerMillis());
         this.paymentForwarder = paymentForwarder;
@@ -74,6 +77,7 @@ public final class GatewayRpcServer {
         this.timeBound = timeBound;
         this.homes = homes;
         this.weights = weights;
+        this.health = health;
     }
 
     public void registerMethods() {
@@ -145,7 +149,9 @@ public final class GatewayRpcServer {
 
     private void handleWeightedPayments(Caller caller, AdvisedPayments advised, Responder<WeightedOutcomes> responder) {
         Consumer<List<PaymentOutcome>> onReply = outcomes -> responder.respond(new WeightedOutcomes(
-                new AdvisedOutcomes(outcomes, paymentForwarder.getAdmitPercent()), weights.listWeights()));
+                new AdvisedOutcomes(outcomes, paymentForwarder.getAdmitPercent()),
+                weights.listWeights(),
+                health.allowsHedges()));
         if (!advised.requests().isEmpty()) {
             handlePayments(caller, advised.requests(), advised.followedPercent(), responder, onReply);
         } else if (homes.areAllGatewaysUpgraded()) {

@@ -73,14 +73,35 @@ class WeightTableTest {
     }
 
     @Test
+    void afterTheLossOfASiteOnlyALaneThatLacksASecondGatewayHasBackups() {
+        IntStream.range(0, LANE_COUNT).forEach(lane -> recordReport(3 * lane + 1, 100, 0b001));
+        assertThat(table.listBackupLanes(0, LANE_COUNT)).isEmpty();
+
+        recordReport(1, 100, 0b101);
+        recordReport(4, 100, 0b101);
+
+        assertThat(table.listBackupLanes(0, LANE_COUNT)).containsExactly(2, 3);
+    }
+
+    @Test
+    void slowHeartbeatsGiveALaneBackupsOnlyIfItAlsoLacksAGateway() {
+        table.recordReport(new HealthReport(getId(4), 100, 0, 0, true, /* hasSlowHeartbeats= */ true));
+        assertThat(table.listBackupLanes(1, LANE_COUNT)).isEmpty();
+
+        IntStream.range(0, LANE_COUNT).forEach(lane -> recordReport(3 * lane + 2, 100, 0b001));
+
+        assertThat(table.listBackupLanes(1, LANE_COUNT)).containsExactly(2, 3);
+    }
+
+    @Test
     void ignoresAGatewayThatTheDirectoryLacks() {
-        table.recordReport(new HealthReport(7, 10, 0, 0b111, true));
+        table.recordReport(new HealthReport(7, 10, 0, 0b111, true, false));
 
         assertThat(table.listWeights()).isEmpty();
     }
 
     private void recordReport(int gateway, int weightPercent, int silentMemberMask) {
-        table.recordReport(new HealthReport(getId(gateway), weightPercent, 0, silentMemberMask, true));
+        table.recordReport(new HealthReport(getId(gateway), weightPercent, 0, silentMemberMask, true, false));
     }
 
     private static int getId(int gateway) {

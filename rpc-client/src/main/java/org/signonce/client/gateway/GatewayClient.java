@@ -16,7 +16,6 @@ import org.signonce.protocol.api.gateway.AdvisedPayments;
 import org.signonce.protocol.api.gateway.CaptureRequest;
 import org.signonce.protocol.api.gateway.CompletionRequest;
 import org.signonce.protocol.api.gateway.GatewayMethods;
-import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.PaymentLookup;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -58,7 +57,7 @@ public final class GatewayClient {
         void recordAdvice(int admitPercent);
 
         /** Returns null unless the gateways are known to {@linkplain GatewayClient#fetchWeights give weights}. */
-        default @Nullable Consumer<List<GatewayWeight>> findWeightListener() {
+        default @Nullable Consumer<WeightedOutcomes> findWeightListener() {
             return null;
         }
     }
@@ -107,7 +106,7 @@ public final class GatewayClient {
     }
 
     /** Succeeds only once every gateway of the acquirer gives weights. */
-    public void fetchWeights(Endpoint gateway, Duration timeout, Consumer<CallResult<List<GatewayWeight>>> callback) {
+    public void fetchWeights(Endpoint gateway, Duration timeout, Consumer<CallResult<WeightedOutcomes>> callback) {
         environment
                 .getNetwork()
                 .call(
@@ -115,7 +114,7 @@ public final class GatewayClient {
                         GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS,
                         new AdvisedPayments(List.of(), AdvisedOutcomes.ADMIT_ALL),
                         timeout,
-                        result -> callback.accept(result.map(WeightedOutcomes::weights)));
+                        callback);
     }
 
     /** Asks whether {@code gateway} takes payments. See {@link GatewayMethods#SUBMIT_PAYMENTS} for the failures. */
@@ -252,7 +251,7 @@ public final class GatewayClient {
             }
             onResult.accept(result.map(AdvisedOutcomes::outcomes));
         };
-        Consumer<List<GatewayWeight>> weightListener = follower.findWeightListener();
+        Consumer<WeightedOutcomes> weightListener = follower.findWeightListener();
         Network network = environment.getNetwork();
         if (weightListener == null) {
             network.call(gateway, GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE, payments, timeout, onAdvice);
@@ -260,7 +259,7 @@ public final class GatewayClient {
         }
         network.call(gateway, GatewayMethods.SUBMIT_PAYMENTS_WITH_WEIGHTS, payments, timeout, result -> {
             if (result instanceof CallResult.Success<WeightedOutcomes>(WeightedOutcomes reply)) {
-                weightListener.accept(reply.weights());
+                weightListener.accept(reply);
             }
             onAdvice.accept(result.map(WeightedOutcomes::advised));
         });

@@ -173,8 +173,8 @@ final class TerminalEnvironment extends ForwardingEnvironment implements Network
             }
             outcomes.addAll(listOutcomes(result.getOrThrow()));
             joined = switch (result.getOrThrow()) {
-                case WeightedOutcomes(AdvisedOutcomes advised, List<GatewayWeight> weights) ->
-                    new WeightedOutcomes(new AdvisedOutcomes(outcomes, advised.admitPercent()), weights);
+                case WeightedOutcomes(AdvisedOutcomes advised, List<GatewayWeight> weights, boolean allowsHedges) ->
+                    new WeightedOutcomes(new AdvisedOutcomes(outcomes, advised.admitPercent()), weights, allowsHedges);
                 case AdvisedOutcomes advised -> new AdvisedOutcomes(outcomes, advised.admitPercent());
                 default -> outcomes;
             };

@@ -10,8 +10,10 @@ import org.signonce.protocol.codec.Encodable;
  * The outcomes of a request with the gateway's advice, and with the weights of the acquirer's gateways.
  *
  * @param weights omits the gateways that have the full weight, so it is usually empty
+ * @param allowsHedges false while taps are so slow that a second attempt would only add load
  */
-public record WeightedOutcomes(AdvisedOutcomes advised, List<GatewayWeight> weights) implements Encodable {
+public record WeightedOutcomes(AdvisedOutcomes advised, List<GatewayWeight> weights, boolean allowsHedges)
+        implements Encodable {
     public static final int MAX_WEIGHTS = 256;
 
     public WeightedOutcomes {
@@ -22,11 +24,12 @@ public record WeightedOutcomes(AdvisedOutcomes advised, List<GatewayWeight> weig
     public static WeightedOutcomes readFrom(ByteReader reader) {
         return new WeightedOutcomes(
                 AdvisedOutcomes.readFrom(reader),
-                reader.readList("weight count", MAX_WEIGHTS, GatewayWeight::readFrom));
+                reader.readList("weight count", MAX_WEIGHTS, GatewayWeight::readFrom),
+                reader.readBoolean());
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.write(advised).writeList(weights);
+        writer.write(advised).writeList(weights).writeBoolean(allowsHedges);
     }
 }
