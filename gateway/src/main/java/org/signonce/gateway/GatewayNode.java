@@ -249,7 +249,7 @@ public final class GatewayNode implements Node {
                 payments,
                 reversalService,
                 settlements,
-                new PaymentForwarder(environment, lanes, authorizer, payments, health),
+                new PaymentForwarder(environment, lanes, authorizer, payments, health, config.deadlineMillis()),
                 new ReversalForwarder(environment, lanes, authorizer, settlements));
 
         groupState.start();

@@ -7,10 +7,12 @@ import static org.signonce.gateway.ThreeSiteFault.START_SECONDS;
 import static org.signonce.gateway.ThreeSiteFleet.computeSuccessRatio;
 
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The targets of the full-size network hold while gateways fail, stall or lack CPU time. */
 @Tag("slow")
@@ -42,6 +44,25 @@ class ThreeSiteFaultTest {
         assertThat(computeSuccessRatio(fleet.listAttempts(START_SECONDS + 3, LOAD_SECONDS).stream()))
                 .isGreaterThanOrEqualTo(0.998);
         assertRecovered(fleet);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {40, 90})
+    void slowNetworkVotesOnEachTapOnce(int voteDelayMillis) {
+        var fleet = new ThreeSiteFleet(SEED);
+        fleet.runLoad(2);
+        fleet.delayVotes(voteDelayMillis);
+        fleet.runLoad(1);
+
+        fleet.resetRequestCounts();
+        fleet.runLoad(3);
+        fleet.finishTaps();
+
+        List<ThreeSiteFleet.Attempt> attempts = fleet.listAttempts(3, 9);
+        int inFlightCount = fleet.listAttempts(2, 3).size() / 20;
+        assertThat(computeSuccessRatio(attempts.stream())).isGreaterThanOrEqualTo(0.999);
+        assertThat(fleet.fixture.guarantors.getFirst().requestedCount)
+                .isLessThan(attempts.size() * 101 / 100 + inFlightCount);
     }
 
     /** The payments are back in their own sites, and the outboxes and the payment IDs have caught up. */

@@ -222,11 +222,14 @@ final class ThreeSiteFleet {
 
     void resetRequestCounts() {
         requestCountsByMethod.clear();
+        fixture.guarantors.forEach(guarantor -> guarantor.requestedCount = 0);
     }
 
-    /** Returns how many requests the terminals have sent, and how many payment ID decisions the gateways have requested, since the last reset. */
+    /** Returns how many requests the terminals have sent, and how many decisions and votes the gateways have requested, since the last reset. */
     Map<String, Integer> getRequestCountsByMethod() {
-        return new TreeMap<>(requestCountsByMethod);
+        Map<String, Integer> counts = new TreeMap<>(requestCountsByMethod);
+        counts.put("votes at one operator", fixture.guarantors.getFirst().requestedCount);
+        return counts;
     }
 
     /** Returns the mean time that the accepted payments have spent in {@code stage}. */

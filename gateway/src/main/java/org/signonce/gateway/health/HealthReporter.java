@@ -180,6 +180,15 @@ public final class HealthReporter {
         return !isTicking || isHedgeUseful;
     }
 
+    /** Returns whether a peer is silent or has a reduced weight. */
+    public boolean hasImpairedPeer() {
+        return peers.stream().anyMatch(peer -> table.getPercent(peer.endpoint) < GatewayWeight.FULL_PERCENT);
+    }
+
+    public double getMeanLatencyMillis() {
+        return controller.getMeanLatencyMillis();
+    }
+
     private void handleReport(HealthReport report) {
         table.recordReport(report);
         for (Peer peer : peers) {

@@ -19,12 +19,16 @@ final class LatencyMoments {
         squareSum *= factor;
     }
 
+    double computeMeanMillis() {
+        return count == 0 ? 0 : sumMillis / count;
+    }
+
     /** Returns the mean plus two standard deviations, or 0 if the count is below {@code minCount}, which must be positive. */
     double computeTailMillis(double minCount) {
         if (count < minCount) {
             return 0;
         }
-        double meanMillis = sumMillis / count;
+        double meanMillis = computeMeanMillis();
         return meanMillis + 2 * Math.sqrt(Math.max(0, squareSum / count - meanMillis * meanMillis));
     }
 }

@@ -54,6 +54,10 @@ final class WeightController {
         return (int) recent.computeTailMillis(MIN_SAMPLE_COUNT);
     }
 
+    double getMeanLatencyMillis() {
+        return recent.computeMeanMillis();
+    }
+
     int getPercent() {
         return percent;
     }

@@ -67,6 +67,7 @@ public final class PaymentForwarder {
     private final Authorizer authorizer;
     private final PaymentService payments;
     private final HealthReporter health;
+    private final HedgeFilter hedgeFilter;
     private final LaneAdvice advice;
     private final Map<Endpoint, MemberQueue> queuesByMember = new HashMap<>();
     private final FairShareLimiter<Object> merchantForwards = new FairShareLimiter<>();
@@ -79,12 +80,14 @@ public final class PaymentForwarder {
             LaneRouter router,
             Authorizer authorizer,
             PaymentService payments,
-            HealthReporter health) {
+            HealthReporter health,
+            int deadlineMillis) {
         this.environment = environment;
         this.router = router;
         this.authorizer = authorizer;
         this.payments = payments;
         this.health = health;
+        this.hedgeFilter = new HedgeFilter(health, deadlineMillis);
         this.advice = new LaneAdvice(environment, router);
         this.forwardCounter = environment
                 .getMetrics()
@@ -98,7 +101,11 @@ public final class PaymentForwarder {
 
     /** Has the contract of {@link PaymentService#submitPayment}. */
     public void submitPayment(PaymentOrigin origin, PaymentRequest request, PaymentListener listener) {
-        if (router.isOwnKey(request.payment().spend().partitionKey())
+        if (hedgeFilter.isUselessHedge(request) && authorizer.checkPayment(request) instanceof Validation.Valid) {
+            // An earlier answer would make the terminal repeat the request while its first one is still open.
+            environment.schedule(
+                    Duration.ofMillis(request.timeoutMillis()), () -> listener.onOutcome(PaymentOutcome.PENDING));
+        } else if (router.isOwnKey(request.payment().spend().partitionKey())
                 || !payments.isAdmitting()
                 || authorizer.checkPayment(request) instanceof Validation.Refused) {
             servePayment(origin, request, listener);
