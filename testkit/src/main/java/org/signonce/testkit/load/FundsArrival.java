@@ -1,14 +1,12 @@
 package org.signonce.testkit.load;
 
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 
 /** Money on its way to a wallet: a transfer, a refund or the coins of a failed tap. */
 final class FundsArrival {
     static final long NOT_STARTED = Long.MAX_VALUE;
-    private static final int MAX_SUBSETS = 4_096;
+    private static final int MAX_SEARCHED_ARRIVALS = 12;
 
     final long amount;
 
@@ -20,25 +18,41 @@ final class FundsArrival {
         this.startNanos = startNanos;
     }
 
-    /** Returns arrivals whose amounts add up to {@code total}, preferring the first ones, or none if there are no such arrivals. */
+    static long sumAmounts(List<FundsArrival> arrivals) {
+        return arrivals.stream().mapToLong(arrival -> arrival.amount).sum();
+    }
+
+    /**
+     * Returns arrivals whose amounts add up to {@code total}, preferring the first ones, or none if there are no such arrivals. Only the
+     * first {@link #MAX_SEARCHED_ARRIVALS} may overtake each other. If there are more and no subset fits, it returns the longest prefix
+     * within {@code total}.
+     */
     static List<FundsArrival> selectByTotal(List<FundsArrival> arrivals, long total) {
-        if (arrivals.stream().mapToLong(arrival -> arrival.amount).sum() == total) {
-            return List.copyOf(arrivals);
+        int prefixCount = 0;
+        long remainder = total;
+        while (prefixCount < arrivals.size() && arrivals.get(prefixCount).amount <= remainder) {
+            remainder -= arrivals.get(prefixCount++).amount;
         }
-        Map<Long, List<FundsArrival>> subsetsByTotal = new HashMap<>(Map.of(0L, List.of()));
-        for (FundsArrival arrival : arrivals) {
-            if (subsetsByTotal.containsKey(total) || subsetsByTotal.size() > MAX_SUBSETS) {
-                break;
+        if (remainder > 0) {
+            List<FundsArrival> subset =
+                    findSubset(arrivals.subList(0, Math.min(arrivals.size(), MAX_SEARCHED_ARRIVALS)), total);
+            if (!subset.isEmpty() || arrivals.size() <= MAX_SEARCHED_ARRIVALS) {
+                return subset;
             }
-            Map.copyOf(subsetsByTotal).forEach((sum, subset) -> {
-                if (sum + arrival.amount <= total) {
-                    subsetsByTotal.computeIfAbsent(
-                            sum + arrival.amount,
-                            _ -> Stream.concat(subset.stream(), Stream.of(arrival))
-                                    .toList());
-                }
-            });
         }
-        return subsetsByTotal.getOrDefault(total, List.of());
+        return List.copyOf(arrivals.subList(0, prefixCount));
+    }
+
+    private static List<FundsArrival> findSubset(List<FundsArrival> arrivals, long total) {
+        long[] sumsByMask = new long[1 << arrivals.size()];
+        for (int mask = 1; mask < sumsByMask.length; mask++) {
+            sumsByMask[mask] = sumsByMask[mask & (mask - 1)] + arrivals.get(Integer.numberOfTrailingZeros(mask)).amount;
+            if (sumsByMask[mask] == total) {
+                return BitSet.valueOf(new long[] {mask}).stream()
+                        .mapToObj(arrivals::get)
+                        .toList();
+            }
+        }
+        return List.of();
     }
 }

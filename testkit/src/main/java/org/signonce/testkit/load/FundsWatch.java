@@ -125,13 +125,13 @@ final class FundsWatch {
 
     /** The ledger reports only the sum of the returns, so their amounts identify them. */
     private void lockReturns() {
-        long amount = returnedTotal - movedTotal;
-        List<FundsArrival> arrivals = FundsArrival.selectByTotal(expectedReturns, amount);
+        List<FundsArrival> arrivals = FundsArrival.selectByTotal(expectedReturns, returnedTotal - movedTotal);
         if (arrivals.isEmpty()) {
             return;
         }
         expectedReturns.removeAll(arrivals);
-        movedTotal = returnedTotal;
+        long amount = FundsArrival.sumAmounts(arrivals);
+        movedTotal += amount;
         BlockingLedgerClient ledger = shared.context().getLedger();
         SignedOperation move = ledger.signOperation(
                 new Operation.MoveReturns(terms.committeeId(), new Payee.NewLock(terms), amount),
