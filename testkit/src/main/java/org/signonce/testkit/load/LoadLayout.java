@@ -12,6 +12,9 @@ record LoadLayout(int processCount, int threadsPerProcess) {
     private static final double MAX_RATE_PER_SEPARATE_THREAD = 4_000;
     private static final int MIN_WALLETS_PER_THREAD = 100;
 
+    /** What a hold and its capture cost a load thread, relative to a purchase. */
+    private static final double HOLD_COST_RATIO = 1.5;
+
     /**
      * Applies if a fault can make all terminals connect again within a few seconds. Their handshakes would block a shared thread, and
      * with it the taps of the other terminals.
@@ -42,6 +45,9 @@ record LoadLayout(int processCount, int threadsPerProcess) {
         double ratePerThread = areSeparate
                 ? MAX_RATE_PER_SEPARATE_THREAD / traffic.bursts().rateMultiplier()
                 : MAX_RATE_PER_SHARED_THREAD;
+        if (traffic.holds().durationSeconds() > 0) {
+            ratePerThread /= HOLD_COST_RATIO;
+        }
         boolean mayReconnect = workload.faults().hasNodeFaults()
                 || !traffic.terminals().reconnections().isEmpty();
         // A single worker usually shares its machine with the cluster.
