@@ -54,6 +54,12 @@ the backlog of certificates. A third of the loop was prefetching.
 With `-DfailedPercent=50`, these together lowered the loop's time for a transfer from 21.0 and 25.9 µs to 18.3 and 21.5 µs, in the two warm rounds of one run each. The cold round was worse, 28.6 against 25.3 µs.
 The benchmark has few retries and no delay before a return, so it lacks most of what they remove.
 
+## On two lanes of real machines
+
+One later run had all these changes, and those that made returns cheaper. At 14,000 to 17,000 transfers a second, the primaries' loops were 14 to 26% busy, with 24% on a host that withheld 47%. A watchtower's loop was 19 to 31% busy with
+35,000 to 41,000 spends a second. After its site had been paused for 60 s, a primary applied about 40,000 certificates and reversals a second with its loop 66 to 81% busy, and its receipts took under a second on average.
+The samples end about 30 s later, while its lane's outboxes still held 3,300 entries each, so they do not show the end of that backlog.
+
 ## What stands in the way
 
 - A failed tap still costs the loop several times as much as an accepted one.
