@@ -54,6 +54,14 @@ and one gateway accepted 355 payments a second while it refused 6,870. Refused h
 | Terminals count as ignoring the advice only while the queue lasts | In `LoadAdvisorTest` the advice is 100% two seconds after the last refusal, against 26% |
 | A terminal that states no share gets its refusal just before the deadline | One request for a refused tap, against about four (calculated from the batch interval) |
 
+## Two lanes on real machines
+
+The next run had these changes, but also six cores for each gateway and far fewer repeated requests, so it does not isolate them. At 30,000/s without a fault, the means were 9 to 11 ms for the batch and 37 to 50 ms for the quorum,
+against 16 to 19 and 62 to 98 before. Gateways still refused 0.2 to 7% of the requests. Their batch interval stayed at 20 ms, which a limit in force would have doubled, so these were probably requests with too little time left.
+
+**The loss of a site still failed:** the success was 0.06 to 0.11. Exactly 36 operators were usable, and each round asked all of them. Three had 50 to 58% of their CPU time withheld and 10 to 14% idle. They answered in 77 to 122 ms, and
+the quorum took 140 ms. In one lane, the rounds of overdue returns then replaced nearly all payments. The operators' load therefore never fell, and the run does not show whether refusing shortened their latency.
+
 ## What failed
 
 The goodput is that at three times the capacity, as a share of the capacity. The old rule had 0.82 to 0.85 when gateways were the bottleneck, and 1.02 when guarantors were.
