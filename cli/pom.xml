@@ -25,11 +25,6 @@
       <version>4.7.7</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.httpcomponents.client5</groupId>
-      <artifactId>httpclient5</artifactId>
-      <version>5.7</version>
-    </dependency>
-    <dependency>
       <groupId>org.signonce</groupId>
       <artifactId>signonce-protocol</artifactId>
       <version>${project.version}</version>

@@ -6,7 +6,7 @@ info:
     Takes payments for a merchant, and reports their settlement. Amounts are integers in minor units.
     A request's amount is below 2^53. A larger number in a response is a decimal string, so that no parser rounds it.
     Any gateway of the acquirer serves any request, and every request is safe to repeat; observe `Retry-After`.
-    integration-guide.md and back-office.md explain the flow and list the limits.
+    integration-guide.md, back-office.md, webhooks.md and acquirer-api.md explain the flow and list the limits.
 servers:
   - url: https://{host}:{port}
     variables:
@@ -41,9 +41,10 @@ paths:
     get:
       operationId: listPayments
       summary: List the payments that credited the merchant or became claims, newest batch first
-      description: Needs the merchant's key. A page may be short; the list ends when `next_cursor` is absent.
+      description: A terminal's key lists only that terminal's payments. A page may be short or empty; the list ends when `next_cursor` is absent.
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 25}}
+        - {name: terminal_id, in: query, description: Only the payments of this terminal., schema: {type: integer, format: int64, minimum: 0}}
         - {name: cursor, in: query, description: The `next_cursor` of the previous page., schema: {type: string}}
         - {name: from, in: query, description: "The first day, or an RFC 3339 time.", schema: {type: string}}
         - {name: to, in: query, description: "The last day, or the first RFC 3339 time to exclude.", schema: {type: string}}
@@ -403,7 +404,7 @@ paths:
           schema: {type: integer, format: int64, minimum: 1}
       responses:
         "200":
-          description: The columns are type, height, ledger_time, amount, balance, reference, payment_id, id, order_reference, cause and refund_id.
+          description: The columns are type, height, ledger_time, amount, balance, reference, payment_id, id, order_reference, cause, refund_id, tip_amount, recipient and payout_id.
           content:
             text/csv:
               schema: {type: string}
@@ -425,15 +426,7 @@ paths:
           description: One page, which may be short or empty.
           content:
             application/json:
-              schema:
-                type: object
-                required: [events, next_cursor, has_more, confirmed_height]
-                additionalProperties: false
-                properties:
-                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
-                  next_cursor: {type: string}
-                  has_more: {type: boolean}
-                  confirmed_height: {type: integer, format: int64}
+              schema: {$ref: "#/components/schemas/EventPage"}
         default: {$ref: "#/components/responses/Error"}
   /v1/order-references:
     post:
@@ -450,6 +443,22 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/OrderReference"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tips:
+    post:
+      operationId: addTip
+      summary: Record which part of a tap's amount is a tip, before or after the tap
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Tip"}
+      responses:
+        "200":
+          description: The ledger has stored it. It cannot be changed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tip"}
         default: {$ref: "#/components/responses/Error"}
   /v1/payouts:
     post:
@@ -648,8 +657,307 @@ paths:
             text/event-stream:
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /v1/webhooks:
+    post:
+      operationId: createWebhook
+      tags: [webhooks]
+      summary: Post the events of the merchant to a URL
+      description: Needs the merchant's key. An equal request returns the same webhook and secret. webhooks.md describes the messages.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NewWebhook"}
+      responses:
+        "200":
+          description: The webhook, with its `secret`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Webhook"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listWebhooks
+      tags: [webhooks]
+      summary: List the webhooks with their progress
+      description: Needs the merchant's key.
+      responses:
+        "200":
+          description: All webhooks, without their secrets.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [webhooks]
+                additionalProperties: false
+                properties:
+                  webhooks: {type: array, items: {$ref: "#/components/schemas/Webhook"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/webhooks/{id}:
+    delete:
+      operationId: deleteWebhook
+      tags: [webhooks]
+      summary: Stop a webhook
+      description: Needs the merchant's key. Its ID cannot be used again.
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/WebhookId"}}
+      responses:
+        "200":
+          description: The webhook is deleted, by this request or an earlier one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [webhook_id]
+                additionalProperties: false
+                properties:
+                  webhook_id: {$ref: "#/components/schemas/WebhookId"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/acquirer:
+    get:
+      operationId: getAcquirer
+      tags: [acquirer]
+      summary: Read what a merchant's consent must name, and the scopes of this key
+      description: Any key of the acquirer may call it.
+      security: [{acquirerKey: []}]
+      responses:
+        "200":
+          description: The acquirer and the key.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [network_id, reversal_key, partition_count, name, scopes]
+                additionalProperties: false
+                properties:
+                  network_id: {$ref: "#/components/schemas/Hex"}
+                  reversal_key: {$ref: "#/components/schemas/Hex"}
+                  partition_count: {type: integer}
+                  name: {type: string}
+                  scopes: {type: array, items: {type: string, enum: [read, write, events, webhooks, admin]}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/acquirer/merchants:
+    post:
+      operationId: changeMerchants
+      tags: [acquirer]
+      summary: Create, change or revoke up to 1,000 merchants, and obtain their API keys
+      description: Needs the scope `write`. All items take effect or none, once for each `request_id`. An absent field stays as it is, and null removes it.
+      security: [{acquirerKey: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [request_id, merchants]
+              additionalProperties: false
+              properties:
+                request_id: {$ref: "#/components/schemas/Text"}
+                merchants: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/MerchantChange"}}
+      responses:
+        "200":
+          description: The current state of each item, in the order of the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [merchants]
+                additionalProperties: false
+                properties:
+                  merchants: {type: array, items: {$ref: "#/components/schemas/Merchant"}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listMerchants
+      tags: [acquirer]
+      summary: List the merchants that this API has created or changed
+      description: Needs the scope `read` or `write`. The list has no API keys, and ends when `next_cursor` is absent.
+      security: [{acquirerKey: []}]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: cursor, in: query, description: The `next_cursor` of the previous page., schema: {type: string}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [merchants]
+                additionalProperties: false
+                properties:
+                  merchants: {type: array, items: {$ref: "#/components/schemas/Merchant"}}
+                  next_cursor: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/acquirer/terminals:
+    post:
+      operationId: changeTerminals
+      tags: [acquirer]
+      summary: Create, change or revoke up to 1,000 terminals, and obtain their API keys
+      description: Needs the scope `write`. All items take effect or none, once for each `request_id`. An absent field stays as it is, and null removes it.
+      security: [{acquirerKey: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [request_id, terminals]
+              additionalProperties: false
+              properties:
+                request_id: {$ref: "#/components/schemas/Text"}
+                terminals: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/TerminalChange"}}
+      responses:
+        "200":
+          description: The current state of each item, in the order of the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [terminals]
+                additionalProperties: false
+                properties:
+                  terminals: {type: array, items: {$ref: "#/components/schemas/Terminal"}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listTerminals
+      tags: [acquirer]
+      summary: List the terminals that this API has created or changed
+      description: Needs the scope `read` or `write`. The list has no API keys, and ends when `next_cursor` is absent.
+      security: [{acquirerKey: []}]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: cursor, in: query, description: The `next_cursor` of the previous page., schema: {type: string}}
+        - {name: merchant, in: query, schema: {$ref: "#/components/schemas/Key"}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [terminals]
+                additionalProperties: false
+                properties:
+                  terminals: {type: array, items: {$ref: "#/components/schemas/Terminal"}}
+                  next_cursor: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/acquirer/key-revocations:
+    post:
+      operationId: revokeAcquirerKey
+      tags: [acquirer]
+      summary: Revoke the acquirer's own keys with one name, for ever
+      description: Needs the scope `admin`.
+      security: [{acquirerKey: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AcquirerKeyName"}
+      responses:
+        "200":
+          description: The name is revoked.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AcquirerKeyName"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/acquirer/events:
+    get:
+      operationId: listAcquirerEvents
+      tags: [acquirer]
+      summary: Read the events of all merchants, oldest first
+      description: Needs the scope `events`. Repeat the request with `next_cursor`, at once while `has_more` is true. A cursor never expires.
+      security: [{acquirerKey: []}]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+        - {name: type, in: query, schema: {$ref: "#/components/schemas/EventType"}}
+        - {name: cursor, in: query, description: The `next_cursor` of the previous page., schema: {type: string}}
+        - {name: from, in: query, description: "The first day, or an RFC 3339 time.", schema: {type: string}}
+        - {name: to, in: query, description: "The last day, or the first RFC 3339 time to exclude.", schema: {type: string}}
+        - {name: time_zone, in: query, description: "Of the days, such as Europe/Berlin.", schema: {type: string, default: UTC}}
+        - {name: partition, in: query, description: Only the events of this ledger partition., schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: One page, which may be short or empty.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/EventPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/acquirer/webhooks:
+    post:
+      operationId: createAcquirerWebhook
+      tags: [webhooks]
+      summary: Post the events of all merchants to a URL
+      description: Needs the scope `webhooks`. An equal request returns the same webhook and secret. webhooks.md describes the messages.
+      security: [{acquirerKey: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NewWebhook"}
+      responses:
+        "200":
+          description: The webhook, with its `secret`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Webhook"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listAcquirerWebhooks
+      tags: [webhooks]
+      summary: List the webhooks with their progress
+      description: Needs the scope `webhooks`.
+      security: [{acquirerKey: []}]
+      responses:
+        "200":
+          description: All webhooks, without their secrets.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [webhooks]
+                additionalProperties: false
+                properties:
+                  webhooks: {type: array, items: {$ref: "#/components/schemas/Webhook"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/acquirer/webhooks/{id}:
+    delete:
+      operationId: deleteAcquirerWebhook
+      tags: [webhooks]
+      summary: Stop a webhook
+      description: Needs the scope `webhooks`. Its ID cannot be used again.
+      security: [{acquirerKey: []}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/WebhookId"}}
+      responses:
+        "200":
+          description: The webhook is deleted, by this request or an earlier one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [webhook_id]
+                additionalProperties: false
+                properties:
+                  webhook_id: {$ref: "#/components/schemas/WebhookId"}
+        default: {$ref: "#/components/responses/Error"}
+webhooks:
+  paymentEvents:
+    post:
+      summary: The next events of a webhook, signed as the Standard Webhooks specification says
+      security: []
+      parameters:
+        - {name: webhook-id, in: header, required: true, description: The same in each attempt., schema: {type: string}}
+        - {name: webhook-timestamp, in: header, required: true, description: The attempt's Unix time in seconds., schema: {type: integer}}
+        - {name: webhook-signature, in: header, required: true, description: "`v1,` and the HMAC-SHA256 in base64.", schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/WebhookMessage"}
+      responses:
+        2XX: {description: "The receiver has stored the events. After any other answer, the message is sent again."}
 components:
   securitySchemes:
+    acquirerKey: {type: http, scheme: bearer, description: A key from `signonce acquirer api-key`.}
     apiKey: {type: http, scheme: bearer, description: A key from `signonce merchant api-key`.}
   parameters:
     Id: {name: id, in: path, required: true, description: "The payment's `payment_id`, `spend_id` or `id`.", schema: {type: string}}
@@ -745,7 +1053,7 @@ components:
     EventType: {type: string, enum: [received, claimed, returned, reversed, refunded, held, captured, canceled, expired]}
     Event:
       type: object
-      required: [event_id, type, height, ledger_time, amount, spend_id, payment_id]
+      required: [event_id, type, height, ledger_time, merchant, amount, spend_id, payment_id]
       additionalProperties: false
       properties:
         event_id: {type: string}
@@ -756,6 +1064,8 @@ components:
         spend_id: {$ref: "#/components/schemas/Hex"}
         payment_id: {$ref: "#/components/schemas/PaymentId"}
         order_reference: {$ref: "#/components/schemas/Text"}
+        merchant: {$ref: "#/components/schemas/Hex"}
+        tip_amount: {$ref: "#/components/schemas/TipAmount"}
         refund_id: {$ref: "#/components/schemas/Text"}
     DeferredTap:
       type: object
@@ -819,6 +1129,7 @@ components:
         payment_id: {$ref: "#/components/schemas/PaymentId"}
         amount: {$ref: "#/components/schemas/Amount", description: The price.}
         order_reference: {$ref: "#/components/schemas/Text", description: Not in a batch. The answer repeats it if the ledger has stored it.}
+        tip_amount: {$ref: "#/components/schemas/TipAmount", description: Not in a batch. The answer repeats it if the ledger has stored it.}
         timeout_millis: {type: integer, minimum: 1, maximum: 10000, default: 5000}
         extra_votes:
           type: integer
@@ -839,12 +1150,121 @@ components:
         status: {type: string, enum: [accepted, received, confirmed, claimed, voided, refund_due, held, captured, canceled, expired]}
         hold: {$ref: "#/components/schemas/Hold"}
         order_reference: {$ref: "#/components/schemas/Text"}
+        tip_amount: {$ref: "#/components/schemas/TipAmount"}
         height: {type: integer, format: int64, description: "In a lookup or list: the batch of the certificate, or else of the reversal."}
         ledger_time: {type: string, format: date-time}
         events: {type: array, description: In a lookup by `payment_id` or `spend_id`., items: {$ref: "#/components/schemas/Event"}}
         paid_amount: {type: integer, format: int64, minimum: 0, description: "What locks and bonds have paid to the merchant, before refunds."}
         refunded_amount: {$ref: "#/components/schemas/RefundedAmount"}
         owed_amount: {$ref: "#/components/schemas/OwedAmount"}
+    Key: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
+    TerminalId: {type: [integer, string], minimum: 0, pattern: "^[0-9]{1,19}$", description: Below 2^63. A response has a decimal string from 2^53 on.}
+    TipAmount: {type: integer, format: int64, minimum: 0, description: The part of the payment's amount that is a tip.}
+    HolderStatus: {type: string, enum: [active, revoked]}
+    WebhookId: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}
+    Tip:
+      type: object
+      required: [payment_id, amount, tip_amount]
+      additionalProperties: false
+      properties:
+        payment_id: {$ref: "#/components/schemas/PaymentId"}
+        amount: {$ref: "#/components/schemas/Amount", description: "The payment's amount, with the tip."}
+        tip_amount: {$ref: "#/components/schemas/TipAmount"}
+    EventPage:
+      type: object
+      required: [events, next_cursor, has_more, confirmed_height]
+      additionalProperties: false
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next_cursor: {type: string}
+        has_more: {type: boolean}
+        confirmed_height: {type: integer, format: int64}
+    AcquirerKeyName:
+      type: object
+      required: [name]
+      additionalProperties: false
+      properties:
+        name: {type: string, pattern: "^[a-z0-9][a-z0-9-]{0,63}$"}
+    MerchantChange:
+      type: object
+      required: [merchant]
+      additionalProperties: false
+      properties:
+        merchant: {$ref: "#/components/schemas/Key"}
+        signature: {$ref: "#/components/schemas/Hex", description: "The merchant's consent, unless the account is already bound to this acquirer."}
+        reference: {type: [string, "null"], minLength: 1, maxLength: 255, description: The acquirer's own ID.}
+        max_amount: {type: [integer, "null"], format: int64, minimum: 0, maximum: 9007199254740991, description: The largest payment.}
+        name: {type: [string, "null"], minLength: 1, maxLength: 255}
+        status: {$ref: "#/components/schemas/HolderStatus"}
+        replace_key: {type: boolean, default: false, description: Revoke the current API key.}
+    TerminalChange:
+      type: object
+      required: [merchant, terminal_id]
+      additionalProperties: false
+      properties:
+        merchant: {$ref: "#/components/schemas/Key"}
+        terminal_id: {$ref: "#/components/schemas/TerminalId"}
+        name: {type: [string, "null"], minLength: 1, maxLength: 255}
+        status: {$ref: "#/components/schemas/HolderStatus"}
+        replace_key: {type: boolean, default: false, description: Revoke the current API key.}
+    Merchant:
+      type: object
+      required: [merchant, status, key_version]
+      additionalProperties: false
+      properties:
+        merchant: {$ref: "#/components/schemas/Hex"}
+        reference: {$ref: "#/components/schemas/Text"}
+        max_amount: {type: integer, format: int64}
+        name: {$ref: "#/components/schemas/Text"}
+        status: {$ref: "#/components/schemas/HolderStatus"}
+        key_version: {type: integer, description: How many of its API keys were revoked.}
+        api_key: {type: string, description: "Only in the answer to a change, and only if it is valid."}
+    Terminal:
+      type: object
+      required: [merchant, terminal_id, status, key_version]
+      additionalProperties: false
+      properties:
+        merchant: {$ref: "#/components/schemas/Hex"}
+        terminal_id: {$ref: "#/components/schemas/TerminalId"}
+        name: {$ref: "#/components/schemas/Text"}
+        status: {$ref: "#/components/schemas/HolderStatus"}
+        key_version: {type: integer, description: How many of its API keys were revoked.}
+        api_key: {type: string, description: "Only in the answer to a change, and only if it is valid."}
+    NewWebhook:
+      type: object
+      required: [webhook_id, url]
+      additionalProperties: false
+      properties:
+        webhook_id: {$ref: "#/components/schemas/WebhookId"}
+        url: {type: string, maxLength: 2048}
+        max_batch_size: {type: integer, minimum: 1, maximum: 10000, default: 50, description: At most 250 for a merchant.}
+        cursor: {type: string, description: "Where to start. Default: the ledger's current batch."}
+    Webhook:
+      type: object
+      required: [webhook_id, url, max_batch_size, cursor, failure_count]
+      additionalProperties: false
+      properties:
+        webhook_id: {$ref: "#/components/schemas/WebhookId"}
+        url: {type: string}
+        max_batch_size: {type: integer}
+        cursor: {type: string, description: The receiver has acknowledged every event before it.}
+        failure_count: {type: integer, description: The failed attempts since the last acknowledgment.}
+        last_error: {type: string}
+        secret: {type: string, pattern: "^whsec_"}
+    WebhookMessage:
+      type: object
+      required: [type, timestamp, data]
+      additionalProperties: false
+      properties:
+        type: {const: payment.events}
+        timestamp: {type: string, format: date-time, description: The `ledger_time` of the last event.}
+        data:
+          type: object
+          required: [webhook_id, events]
+          additionalProperties: false
+          properties:
+            webhook_id: {$ref: "#/components/schemas/WebhookId"}
+            events: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Event"}}
     Evidence:
       type: object
       required: [operator, owner, first_spend_id, second_spend_id, evidence]
@@ -875,11 +1295,13 @@ components:
                      overloaded, unavailable, not_settled, refund_limit_exceeded, reversal_key_unregistered,
                      hold_captured, hold_canceled, hold_expired, not_held, capture_id_reused, capture_limit_exceeded, wrong_wallet,
                      refund_id_reused, insufficient_funds, reversal_not_final, payment_id_required,
+                     amount_limit_exceeded, acquirer_key_required, scope_required, unknown_merchant, request_id_reused,
+                     webhook_id_reused, webhook_not_found, limit_reached, tip_exists,
                      method_not_allowed, payment_id_ambiguous, order_reference_exists, payout_id_reused]
             message: {type: string}
             param: {type: [string, "null"], description: The offending field or header.}
             retryable: {type: boolean}
             reason:
               type: string
-              enum: [conflict, lock_expired, insufficient_votes, reversed, wrong_payment_id, reversal_key_unregistered]
+              enum: [conflict, lock_expired, amount_limit_exceeded, insufficient_votes, reversed, wrong_payment_id, reversal_key_unregistered]
               description: Only with `pending`. The refusal that ended this attempt, although nothing proves that the payment never settles.

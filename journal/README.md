@@ -19,6 +19,7 @@ and mark the entries that it supersedes.
 - [One acquirer for each account](decisions/acquirer-identity.md)
 - [One admission rule](decisions/admission-rule.md). **Superseded in part** by [Refusing only for a queue](decisions/refusing-only-for-a-queue.md)
 - [Refusing only for a queue](decisions/refusing-only-for-a-queue.md)
+- [The acquirer's API and its replicated table](decisions/acquirer-api.md)
 - [Ask all operators, or ask a quorum and hedge](decisions/ask-all-or-hedge.md). **Superseded in part** by [Committees of 30 to 64](decisions/wide-committees.md) and by [Hedging after the other operators have answered](decisions/hedge-after-the-others.md)
 - [Attacks that a conviction must not hide](decisions/attacks-before-conviction.md)
 - [The merchant's back office](decisions/back-office.md)
@@ -121,6 +122,7 @@ and mark the entries that it supersedes.
 - [Recovering coins in a wide committee](decisions/wallet-recovery.md). **Superseded in part** by [Releasing coins whose votes split](decisions/releases.md)
 - [Warm-up before a node is ready](decisions/warm-up.md)
 - [The watchtower's index](decisions/watchtower-index.md)
+- [Webhooks](decisions/webhooks.md)
 - [Committees of 30 to 64](decisions/wide-committees.md)
 
 ## Bugs

@@ -74,6 +74,8 @@ function describeFailure(outcome: TapOutcome, coinUse: CoinUse): string {
     case "insufficient_votes":
     case "unknown_committee":
       return "The wallet must go online before it can pay.";
+    case "amount_limit_exceeded":
+      return "The amount is above this shop’s limit for one payment.";
     case "reversal_key_unregistered":
       return "This shop cannot take payments. Contact your acquirer.";
     case "wrong_amount":

@@ -32,7 +32,7 @@ export function createTransport(network: Network, { transport, gatewayUrls }: Tr
   return transport ?? (gatewayUrls ? new HttpsTransport(network, gatewayUrls) : platform.createDirectTransport());
 }
 
-function parseGatewayUrl(text: string): string {
+export function parseGatewayUrl(text: string): string {
   const url = new URL(text, globalThis.location?.href);
   const isLoopback = ["localhost", "127.0.0.1", "[::1]"].includes(url.hostname);
   if (url.protocol !== "https:" && !(url.protocol === "http:" && isLoopback)) {

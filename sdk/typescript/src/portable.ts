@@ -1,3 +1,22 @@
+export {
+  AcquirerClient,
+  type AcquirerInfo,
+  type MerchantChange,
+  type MerchantEntry,
+  signMerchantConsent,
+  type TerminalChange,
+  type TerminalEntry,
+} from "./acquirer-client.js";
+export { ApiError, type ApiOptions } from "./api-client.js";
+export type {
+  EventPage,
+  EventQuery,
+  NewWebhook,
+  PaymentEvent,
+  Period,
+  WebhookRegistry,
+  WebhookStatus,
+} from "./api-events.js";
 export { type Challenge, type ChallengeResponse, challengeCodec, challengeResponseCodec } from "./challenge.js";
 export { type Codec, decode, EncodingError, encode, formatHex, type Hex, parseHex } from "./codec.js";
 export { verifySignature } from "./crypto.js";
@@ -27,6 +46,7 @@ export {
   type SpendDetails,
   signOperation,
 } from "./ledger.js";
+export { type ListedPayment, MerchantClient, type PaymentList } from "./merchant-client.js";
 export { Network, type NetworkFile } from "./network.js";
 export type * from "./objects.js";
 export { computeLockId, computeSpendId, invoiceCodec, spendCodec } from "./objects.js";

@@ -28,6 +28,13 @@ public record StoredRevocations(Path dataDirectory) {
         }
     }
 
+    /** Returns the revocations of the gateways whose data is in the cluster directory. */
+    public static List<CredentialScope> findInCluster(Deployment deployment) {
+        return deployment.listNodes(Role.GATEWAY).stream()
+                .flatMap(node -> new StoredRevocations(deployment.getDataDirectory(node)).findList().stream())
+                .reduce(List.of(), TokenFiles::mergeRevocations);
+    }
+
     /** Returns empty if the file is missing or damaged. */
     public Optional<List<CredentialScope>> findList() {
         if (!Files.exists(getFile())) {

@@ -42,8 +42,13 @@ public record TokenFiles(Path secretFile) {
     }
 
     public TokenAuthority readAuthority() {
+        return readAuthority(List.of());
+    }
+
+    /** {@code gatewayRevocations} are those of the gateways, which also have the keys that were revoked through the API. */
+    public TokenAuthority readAuthority(List<CredentialScope> gatewayRevocations) {
         var authority = new TokenAuthority(KeyFiles.readSecret(secretFile));
-        authority.setRevocations(readRevocations());
+        authority.setRevocations(mergeRevocations(readRevocations(), gatewayRevocations));
         return authority;
     }
 

@@ -1,6 +1,7 @@
 package org.signonce.gateway;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
@@ -57,6 +59,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.access.AnnouncementRelay;
@@ -81,6 +84,9 @@ public final class GatewayNode implements Node {
     private final AcquirerSecrets secrets;
     private final TokenAuthority tokens;
     private final int groupIndex;
+    private final List<Consumer<String>> logRepairers = new ArrayList<>();
+
+    private BooleanSupplier isLedgerUpgraded = () -> false;
     private @Nullable Components components;
     private @Nullable StorageScrubber scrubber;
     private @Nullable CaptureService captures;
@@ -163,6 +169,7 @@ public final class GatewayNode implements Node {
         FingerprintLogImporter.importLog(environment.getStorage(), networkId, paymentIds);
         var ledgerUpgrade = new LedgerUpgradeMonitor(environment, ledger);
         ledgerUpgrade.start();
+        isLedgerUpgraded = ledgerUpgrade::isLedgerUpgraded;
         // The ledger, and every gateway that may take an outbox entry over, must decode them.
         BooleanSupplier usesCompactBundles = () -> ledgerUpgrade.isLedgerUpgraded() && paymentIds.getLayout() > 0;
         Authorizer authorizer = new Authorizer(tokens, usesCompactBundles);
@@ -287,6 +294,7 @@ public final class GatewayNode implements Node {
         scrubber = new StorageScrubber(environment, (name, position) -> {
             certificateOutbox.repairLog(name, position);
             paymentIds.repairLog(name, position);
+            logRepairers.forEach(repairer -> repairer.accept(name));
         });
         scrubber.start();
         receiver.start();
@@ -316,6 +324,38 @@ public final class GatewayNode implements Node {
     /** Returns a client that may read the accounts of this acquirer's merchants. */
     public LedgerClient createLedgerClient(Environment clientEnvironment, Duration retryTimeout) {
         return new LedgerClient(clientEnvironment, directory, retryTimeout).setReaderKey(secrets.reversalKeySource());
+    }
+
+    public Endpoint getEndpoint() {
+        return self;
+    }
+
+    public GatewayConfig getConfig() {
+        return config;
+    }
+
+    public PublicKey getReversalKey() {
+        return secrets.reversalKey().getPublicKey();
+    }
+
+    /** See {@link LedgerUpgradeMonitor#isLedgerUpgraded}. */
+    public boolean isLedgerUpgraded() {
+        return isLedgerUpgraded.getAsBoolean();
+    }
+
+    /** Passes the name of each log in which the scrubber finds damage to {@code repairer}. */
+    public void addLogRepairer(Consumer<String> repairer) {
+        logRepairers.add(repairer);
+    }
+
+    /** The node must be started. */
+    public MerchantRegistry getMerchantRegistry() {
+        return getComponents().merchants;
+    }
+
+    /** The node must be started. */
+    public PaymentIdHomes getPaymentIdHomes() {
+        return getComponents().homes;
     }
 
     /** Returns the authority that verifies every credential. Used on the event loop. */

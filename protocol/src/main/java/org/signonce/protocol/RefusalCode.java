@@ -36,6 +36,8 @@ public enum RefusalCode implements Encodable {
     INSUFFICIENT_FUNDS(
             25, false, "the merchant's available balance did not cover the refund; add funds, and use a new refund ID"),
     REVERSAL_NOT_FINAL(26, true, "the ledger has recorded the reversal, but too few guarantors have"),
+    /** Only ever the reason of a pending outcome, so no client of release 0.4.0 receives it. */
+    AMOUNT_LIMIT_EXCEEDED(27, false, "the amount exceeds the merchant's max_amount"),
     HOLD_CAPTURED(28, false, "the hold is already captured, under another capture ID"),
     HOLD_CANCELED(29, false, "the hold is canceled or reversed"),
     HOLD_EXPIRED(30, false, "the hold has expired"),

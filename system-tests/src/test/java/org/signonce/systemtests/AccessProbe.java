@@ -48,6 +48,8 @@ import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.api.ledger.AcquirerFeedMethods;
+import org.signonce.protocol.api.ledger.AcquirerFeedQuery;
 import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
@@ -296,6 +298,10 @@ final class AccessProbe implements AutoCloseable {
                 LedgerMethods.READ_TRANSFERS, new TransferQuery(account, PaymentEvent.Position.createStartOfBatch(1)));
         callMethod(LedgerMethods.GET_REGISTERED_TRANSFER, new RegisteredTransferQuery(account, new PaymentId(0, 0, 0)));
         callMethod(LedgerMethods.GET_NOTES, new NoteQuery(account, List.of(Hash.ZERO)));
+        callMethod(AcquirerFeedMethods.GET_MANY_NOTES, List.of(new NoteQuery(account, List.of(Hash.ZERO))));
+        callMethod(
+                AcquirerFeedMethods.READ_ACQUIRER_FEED,
+                new AcquirerFeedQuery(account, List.of(), null, PaymentEvent.Position.createStartOfBatch(1), 10));
         callMethod(LedgerMethods.GET_MOVEMENTS, new MovementQuery(account, 0, Long.MAX_VALUE, Long.MAX_VALUE, 10));
         callMethod(LedgerMethods.READ_FUNDINGS, new MovementQuery(account, 0, Long.MAX_VALUE, Long.MAX_VALUE, 10));
         callMethod(LedgerMethods.GET_OWNER_LOCKS, new OwnerLocksRequest(0, account, null));

@@ -230,8 +230,8 @@ final class BackOfficeBenchmark {
 
     /** {@code work} returns the number of items that it has read. */
     private void measure(String name, Callable<Long> work) throws Exception {
-        long ledgerNanos = sumCpuNanos(Role.LEDGER);
-        long gatewayNanos = sumCpuNanos(Role.GATEWAY);
+        long ledgerNanos = sumCpuNanos(cluster, Role.LEDGER);
+        long gatewayNanos = sumCpuNanos(cluster, Role.GATEWAY);
         long startNanos = System.nanoTime();
         long count = work.call();
         System.out.printf(
@@ -239,12 +239,12 @@ final class BackOfficeBenchmark {
                 name,
                 count,
                 (System.nanoTime() - startNanos) / 1e3 / count,
-                (sumCpuNanos(Role.LEDGER) - ledgerNanos) / 1e3 / count,
-                (sumCpuNanos(Role.GATEWAY) - gatewayNanos) / 1e3 / count);
+                (sumCpuNanos(cluster, Role.LEDGER) - ledgerNanos) / 1e3 / count,
+                (sumCpuNanos(cluster, Role.GATEWAY) - gatewayNanos) / 1e3 / count);
     }
 
-    private long sumCpuNanos(Role role) {
-        return deployment.listNodes(role).stream()
+    static long sumCpuNanos(LocalCluster cluster, Role role) {
+        return cluster.getDeployment().listNodes(role).stream()
                 .mapToLong(node -> cluster.findProcess(node)
                         .orElseThrow()
                         .info()

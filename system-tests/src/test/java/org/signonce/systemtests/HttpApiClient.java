@@ -99,6 +99,14 @@ final class HttpApiClient implements AutoCloseable {
         if (body != null) {
             builder.POST(HttpRequest.BodyPublishers.ofString(body instanceof String text ? text : Json.format(body)));
         }
+        return sendRequest(builder, path, body);
+    }
+
+    Reply sendDeletion(int gatewayIndex, String apiKey, String path) throws Exception {
+        return sendRequest(createRequest(gatewayIndex, apiKey, path).DELETE(), path, null);
+    }
+
+    private Reply sendRequest(HttpRequest.Builder builder, String path, @Nullable Object body) throws Exception {
         List<Reply> replies = new ArrayList<>();
         ClusterExtension.waitUntil(path + " gives a status below 503 or a reason", () -> {
             HttpResponse<String> response = client.send(builder.build(), HttpResponse.BodyHandlers.ofString());

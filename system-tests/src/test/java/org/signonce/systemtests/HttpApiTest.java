@@ -195,6 +195,8 @@ class HttpApiTest {
         get("/v1/committees").requireSuccess();
         post("/v1/order-references", Map.of("payment_id", "1-" + "0".repeat(32), "order_reference", "a"))
                 .requireSuccess();
+        post("/v1/tips", Map.of("payment_id", "1-" + "0".repeat(32), "amount", 5, "tip_amount", 1))
+                .requireSuccess();
         post(
                         "/v1/payouts",
                         BackOfficeTest.signPayout(
@@ -208,7 +210,7 @@ class HttpApiTest {
         assertEvidenceIsStreamed(payments.getFirst().spend());
         new HoldApiScenario(CLUSTER, api).runRequests();
         assertThat(api.getSuccessfulOperationIds())
-                .containsExactlyInAnyOrderElementsOf(HttpApiClient.DOCUMENT.listOperationIds());
+                .containsExactlyInAnyOrderElementsOf(HttpApiClient.DOCUMENT.listOperationIds(""));
     }
 
     @Test
@@ -242,7 +244,8 @@ class HttpApiTest {
                 .isEmpty();
         api.sendRequest(0, terminalKey, path + "/refunds", refund)
                 .requireError(403, "merchant_key_required", "Authorization");
-        for (String merchantPath : List.of("/v1/payments", "/v1/settlement", "/v1/settlement/report")) {
+        assertThat(api.listPayments(0, otherTerminalKey, 10)).isEmpty();
+        for (String merchantPath : List.of("/v1/payments?terminal_id=2", "/v1/settlement", "/v1/settlement/report")) {
             api.sendRequest(0, terminalKey, merchantPath, null)
                     .requireError(403, "merchant_key_required", "Authorization");
         }

@@ -7,8 +7,16 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the shell blocks of the integration guide. */
+/** Runs the shell blocks of the integration guide and of the page on webhooks. */
 class IntegrationGuideTest {
+    @Test
+    void receiverOfTheWebhookPageGetsAPayment(@TempDir Path directory) throws Exception {
+        String page = Files.readString(Path.of("..", "docs", "webhooks.md"));
+
+        assertThat(ShellBlocks.runBlocks(page, directory, directory.resolve(".signonce/webhooks/cluster")))
+                .containsSubsequence("received 280", "orders");
+    }
+
     @Test
     void commandsTakeAPaymentWithinTenMinutes(@TempDir Path directory) throws Exception {
         String guide = Files.readString(Path.of("..", "docs", "integration-guide.md"));

@@ -33,8 +33,12 @@ final class OpenApiDocument {
         }
     }
 
-    List<String> listOperationIds() {
-        return root.get("paths").findValuesAsText("operationId");
+    /** Returns the operations with {@code tag}, or those without a tag for the empty string. */
+    List<String> listOperationIds(String tag) {
+        return root.get("paths").findParents("operationId").stream()
+                .filter(operation -> operation.at("/tags/0").asText().equals(tag))
+                .map(operation -> operation.get("operationId").asText())
+                .toList();
     }
 
     List<String> listPaths(String method) {
@@ -55,7 +59,7 @@ final class OpenApiDocument {
     /** Fails unless the document describes this successful exchange, and returns the ID of its operation. */
     String checkSuccess(HttpResponse<?> response, @Nullable JsonNode requestBody, @Nullable JsonNode responseBody) {
         URI uri = response.request().uri();
-        String template = uri.getPath().replaceAll("(?<=/payments/|/holds/)[^/]+", "{id}");
+        String template = uri.getPath().replaceAll("(?<=/payments/|/holds/|/webhooks/)[^/]+", "{id}");
         String pointer = "/paths/" + template.replace("/", "~1") + "/"
                 + response.request().method().toLowerCase(Locale.ROOT);
         JsonNode operation = root.at(pointer);

@@ -103,6 +103,8 @@ class PrivacySystemTest {
                         "read_transfers",
                         "get_registered_transfer",
                         "get_notes",
+                        "get_many_notes",
+                        "read_acquirer_feed",
                         "set_access_policy"))
                 .allSatisfy(name -> assertThat(answersBefore)
                         .allSatisfy(answers -> assertThat(joinAnswers(answers, "ledger." + name))
@@ -172,6 +174,16 @@ class PrivacySystemTest {
                 "/v1/holds/{id}/cancel", Map.of(),
                 "/v1/capture-batches",
                         Map.of("captures", List.of(Map.of("id", holdId, "capture_id", "a", "amount", 1)))));
+        bodiesByPath.put(
+                "/v1/tips",
+                Map.of("payment_id", payment.spend().paymentId().toString(), "amount", 280, "tip_amount", 7));
+        Stream.of(
+                        "webhooks",
+                        "acquirer/webhooks",
+                        "acquirer/merchants",
+                        "acquirer/terminals",
+                        "acquirer/key-revocations")
+                .forEach(name -> bodiesByPath.put("/v1/" + name, Map.of()));
         var document = new OpenApiDocument();
         assertThat(bodiesByPath).containsOnlyKeys(document.listPaths("post"));
         String forgedKey = new GatewayCredential(
@@ -199,7 +211,7 @@ class PrivacySystemTest {
         }
 
         assertThat(HttpMerchant.summarizePayment(merchant.get(paymentPath))).containsExactly("confirmed", 280, 0, 0);
-        assertThat(merchant.get(paymentPath).toString()).doesNotContain("foreign");
+        assertThat(merchant.get(paymentPath).toString()).doesNotContain("foreign", "tip_amount");
         assertThat(merchant.get("/v1/payments/" + holdId).get("status").asText())
                 .isEqualTo("held");
         assertThat(merchant.get("/v1/settlement").get("balance").asLong()).isEqualTo(300);

@@ -14,6 +14,11 @@ import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
 import org.signonce.cli.common.TextTable;
+import org.signonce.cli.merchant.AcquirerEventsCommand;
+import org.signonce.cli.merchant.AcquirerKeyCommands;
+import org.signonce.cli.merchant.ImportCommand;
+import org.signonce.cli.merchant.RegistryCommands;
+import org.signonce.cli.merchant.WebhookCommands;
 import org.signonce.client.Ledger;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.api.ledger.AcquirerStatus;
@@ -31,8 +36,18 @@ import picocli.CommandLine.Parameters;
 /** {@code signonce acquirer}. */
 @Command(
         name = "acquirer",
-        description = "Register an acquirer's identity key, rotate its reversal key, and add gateways.",
-        subcommands = AddGatewayGroupCommand.class)
+        description = "Manage an acquirer's merchants, terminals, keys and gateways, and follow its events.",
+        subcommands = {
+            AcquirerKeyCommands.Issue.class,
+            AcquirerKeyCommands.Revoke.class,
+            ImportCommand.class,
+            RegistryCommands.Update.class,
+            RegistryCommands.ListMerchants.class,
+            RegistryCommands.ListTerminals.class,
+            AcquirerEventsCommand.class,
+            WebhookCommands.OfAcquirer.class,
+            AddGatewayGroupCommand.class
+        })
 public final class AcquirerCommand {
     private static final Duration SEAL_TIMEOUT_MARGIN = Duration.ofMinutes(1);
 

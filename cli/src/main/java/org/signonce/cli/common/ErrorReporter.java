@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.signonce.client.api.ApiCallException;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.production.ListenException;
@@ -84,6 +85,15 @@ public final class ErrorReporter
                 createFailure(
                         call.getCode().isRetryable() ? ExitCode.UNAVAILABLE : ExitCode.REFUSED,
                         call.getCode().name().toLowerCase(Locale.ROOT),
+                        call);
+            case ApiCallException call ->
+                createFailure(
+                        switch (call.getKind()) {
+                            case INVALID -> ExitCode.USAGE;
+                            case REFUSED -> ExitCode.REFUSED;
+                            case RETRYABLE -> ExitCode.UNAVAILABLE;
+                        },
+                        call.getCode(),
                         call);
             case WalletException refusal ->
                 createFailure(

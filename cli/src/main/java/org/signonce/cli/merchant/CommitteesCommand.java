@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.StringJoiner;
+import org.signonce.client.api.ApiClient;
 import picocli.CommandLine.Command;
 
 @Command(

@@ -1,6 +1,7 @@
 package org.signonce.cli.merchant;
 
 import org.jspecify.annotations.Nullable;
+import org.signonce.client.api.ApiClient;
 import picocli.CommandLine.Option;
 
 /** The options that select a range of ledger time. */
@@ -9,13 +10,15 @@ final class DateOptions {
             names = "--from",
             paramLabel = "DATE",
             description = "The first day, such as 2027-01-31, or an RFC 3339 time.")
-    private @Nullable String from;
+    @Nullable
+    String from;
 
     @Option(
             names = "--to",
             paramLabel = "DATE",
             description = "The last day, or the first time to exclude. Default: now.")
-    private @Nullable String to;
+    @Nullable
+    String to;
 
     @Option(
             names = "--time-zone",
@@ -24,11 +27,7 @@ final class DateOptions {
     String timeZone = "UTC";
 
     String formatQuery() {
-        return "?time_zone=" + ApiClient.encodeComponent(timeZone) + formatParameter("from", from)
-                + formatParameter("to", to);
-    }
-
-    static String formatParameter(String name, @Nullable String value) {
-        return value == null ? "" : "&" + name + "=" + ApiClient.encodeComponent(value);
+        return "?time_zone=" + ApiClient.encodeComponent(timeZone) + ApiClient.formatParameter("from", from)
+                + ApiClient.formatParameter("to", to);
     }
 }

@@ -2,6 +2,7 @@ package org.signonce.cli.merchant;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import org.signonce.client.api.ApiClient;
 import org.signonce.protocol.Arguments;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

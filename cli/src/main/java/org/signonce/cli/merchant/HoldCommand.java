@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.Output;
+import org.signonce.client.api.ApiClient;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.PaymentId;
 import picocli.CommandLine.Command;

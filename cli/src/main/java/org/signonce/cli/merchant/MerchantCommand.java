@@ -17,11 +17,11 @@ import org.signonce.cluster.KeyFiles;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.Role;
+import org.signonce.cluster.StoredRevocations;
 import org.signonce.cluster.TokenFiles;
 import org.signonce.cluster.admin.AcquirerQueries;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.GatewayCredential;
-import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.crypto.PublicKey;
@@ -38,7 +38,11 @@ import picocli.CommandLine.Option;
             PaymentCommand.class,
             RefundCommand.class,
             HoldCommand.class,
+            PaymentsCommand.class,
+            TapNoteCommands.AddReference.class,
+            TapNoteCommands.AddTip.class,
             EventsCommand.class,
+            WebhookCommands.OfMerchant.class,
             ReportCommand.class,
             PayoutCommand.class,
             CommitteesCommand.class,
@@ -147,22 +151,27 @@ public final class MerchantCommand {
                             description = "Write the key to a private file instead of printing it.")
                     @Nullable
                     Path apiKeyFile,
-            @Option(names = "--offline", description = "Do not check that the merchant is registered.")
+            @Option(
+                            names = "--offline",
+                            description =
+                                    "Do not check that the merchant is registered, or ask the gateways for revocations.")
                     boolean isOffline,
             @Mixin Output output)
             throws IOException {
-        TokenAuthority authority = options.getTokenFiles().readAuthority();
+        var _ = options.getTokenFiles().readAuthority();
         PublicKey merchant = getMerchant(options.network, options.merchantHex);
         if (apiKeyFile != null) {
             OutputFile.API_KEY.requireReplaceable(apiKeyFile);
         }
+        List<CredentialScope> revocations = options.secretFile == null
+                ? StoredRevocations.findInCluster(options.network.loadLocalCluster("--token-secret"))
+                : List.of();
         if (!isOffline && options.merchantHex != null) {
-            requireMerchant(options, merchant, output);
+            revocations = TokenFiles.mergeRevocations(revocations, checkMerchant(options, merchant, output));
         }
-        Long terminalId = options.terminalId;
-        GatewayCredential credential = terminalId == null
-                ? authority.issueMerchantCredential(merchant)
-                : authority.issueTerminalCredential(merchant, terminalId);
+        GatewayCredential credential = options.getTokenFiles()
+                .readAuthority(revocations)
+                .issueCredential(new CredentialScope(merchant, options.terminalId));
         if (apiKeyFile == null) {
             output.printResult(Map.of("merchant", merchant, "api_key", credential.toApiKey()), credential.toApiKey());
         } else {
@@ -235,8 +244,11 @@ public final class MerchantCommand {
         }
     }
 
-    /** A leaked key must be replaceable while the ledger is down, so only the ledger's own answer refuses one. */
-    private static void requireMerchant(ApiKeyOptions options, PublicKey merchant, Output output) {
+    /**
+     * Returns the gateways' revocations, which include those made through the API. A leaked key must be replaceable while the
+     * ledger is down, so only the ledger's own answer refuses one.
+     */
+    private static List<CredentialScope> checkMerchant(ApiKeyOptions options, PublicKey merchant, Output output) {
         String warning = "Issuing the key without a check that %s is a merchant: ".formatted(merchant);
         try (AcquirerQueries queries = options.openQueries()) {
             switch (queries.classifyAccount(merchant)) {
@@ -251,10 +263,16 @@ public final class MerchantCommand {
                     output.printProgress(
                             warning + "the ledger does not answer, or signing.key is not the current reversal key");
             }
+            return queries.fetchRevocations().orElseGet(() -> {
+                output.printProgress(
+                        "No gateway answers, so this key may be one that was revoked through the acquirer's API.");
+                return List.of();
+            });
         } catch (IOException | ConfigException | IllegalArgumentException exception) {
             output.printProgress(
                     warning + "that needs the network file, and admin.pem and signing.key beside token.secret: "
                             + exception.getMessage());
+            return List.of();
         }
     }
 

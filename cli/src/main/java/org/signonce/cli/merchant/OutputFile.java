@@ -11,9 +11,11 @@ import org.signonce.cluster.KeyFiles;
 
 /** The files that the merchant commands write under a name of the user's choice. Each replaces only a file of its own kind. */
 enum OutputFile {
-    API_KEY("an API key", "so1_"),
+    API_KEY("an API key", "soa?1_"),
     CA_CERTIFICATE("a certificate", "-----BEGIN CERTIFICATE-----"),
-    REPORT("a settlement report", "\\W*type\\W+height\\W");
+    REPORT("a settlement report", "\\W*type\\W+height\\W"),
+    REGISTRY_LIST("a list of merchants or terminals that a command wrote", "\"merchant\",\"reference\",\"name\","),
+    REGISTRY_KEYS("a list of API keys that a command wrote", "\"api_key\",\"merchant\",");
 
     private static final int PREFIX_BYTES = 64;
 

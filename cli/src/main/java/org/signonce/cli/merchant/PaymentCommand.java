@@ -3,6 +3,7 @@ package org.signonce.cli.merchant;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import org.signonce.client.api.ApiClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -12,6 +12,7 @@ import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.IdConverter;
 import org.signonce.cli.common.SelfCheckingKeys;
+import org.signonce.client.api.ApiClient;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.gateway.PayoutTransfers;

@@ -1,27 +1,19 @@
 package org.signonce.cli.merchant;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.dataformat.csv.CsvMapper;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
-import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import org.signonce.protocol.InvisibleCharacters;
+import java.util.stream.Stream;
 import org.signonce.protocol.api.gateway.PayoutTransfers;
 import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.runtime.config.AtomicFiles;
 
 /** Reads a CSV file with the columns {@code recipient} and {@code amount}. It ignores other columns, empty rows and a title. */
 final class PayoutFile {
-    private static final String SEPARATORS = ",;\t";
 
     /** Half of a key, so that a mistyped one matches too. */
     private static final Pattern KEY_FRAGMENT = Pattern.compile("\\p{XDigit}{31}");
@@ -30,35 +22,27 @@ final class PayoutFile {
 
     /** Returns the amounts in the order of the file. */
     static Map<PublicKey, Long> readAmounts(Path file, Function<String, PublicKey> keyParser) throws IOException {
-        String text = AtomicFiles.readPublic(file);
-        for (int index = 0; index < SEPARATORS.length(); index++) {
-            List<List<String>> rows = new ArrayList<>();
-            boolean isValid = parseRows(text, SEPARATORS.charAt(index), rows);
-            for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
-                List<String> header = rows.get(rowIndex).stream()
-                        .map(cell -> cell.toLowerCase(Locale.ROOT))
-                        .toList();
-                if (header.contains("recipient") && header.contains("amount")) {
-                    if (!isValid) {
-                        throw createRowError(file, rows.size(), "a quotation mark is misplaced");
-                    }
-                    requireUnambiguousLayout(file, rows, rowIndex, header);
-                    return parseAmounts(file, rows, rowIndex + 1, header, keyParser);
-                }
-            }
-        }
-        throw new IllegalArgumentException(file + " must be a UTF-8 CSV file with the header row 'recipient,amount'");
+        CsvTable table = CsvTable.read(
+                file,
+                "the header row 'recipient,amount'",
+                row -> Stream.of("recipient", "amount")
+                        .allMatch(name -> row.stream().anyMatch(name::equalsIgnoreCase)));
+        List<String> header = table.getHeader().stream()
+                .map(cell -> cell.toLowerCase(Locale.ROOT))
+                .toList();
+        requireUnambiguousLayout(table, header);
+        return parseAmounts(table, header, keyParser);
     }
 
     /** Refuses a file in which a recipient or an amount may stand anywhere but in its one column below the header. */
-    private static void requireUnambiguousLayout(
-            Path file, List<List<String>> rows, int headerIndex, List<String> header) {
+    private static void requireUnambiguousLayout(CsvTable table, List<String> header) {
+        List<List<String>> rows = table.rows();
+        int headerIndex = table.headerIndex();
         for (int index = 0; index < headerIndex; index++) {
             List<String> cells =
                     rows.get(index).stream().filter(cell -> !cell.isEmpty()).toList();
             if (cells.size() > 1 || cells.stream().anyMatch(KEY_FRAGMENT.asPredicate())) {
-                throw createRowError(
-                        file,
+                throw table.createRowError(
                         index,
                         "it is above the header in row %d; move the header to the top".formatted(headerIndex + 1));
             }
@@ -68,47 +52,23 @@ final class PayoutFile {
                             .filter(cell -> cell.replaceAll("\\P{L}", "").equals(name))
                             .count()
                     > 1) {
-                throw createRowError(file, headerIndex, "several columns are named '%s'".formatted(name));
+                throw table.createRowError(headerIndex, "several columns are named '%s'".formatted(name));
             }
         }
         for (int index = headerIndex; index < rows.size(); index++) {
             if (rows.get(index).stream()
                     .anyMatch(cell -> cell.lines().count() > 1
                             && KEY_FRAGMENT.matcher(cell).find())) {
-                throw createRowError(
-                        file, index, "a quoted cell spans several lines and holds a key; check its quotation marks");
+                throw table.createRowError(
+                        index, "a quoted cell spans several lines and holds a key; check its quotation marks");
             }
-        }
-    }
-
-    private static IllegalArgumentException createRowError(Path file, int rowIndex, String cause) {
-        return new IllegalArgumentException("%s, row %d: %s".formatted(file, rowIndex + 1, cause));
-    }
-
-    /** Adds the rows up to the first syntax error to {@code rows}, and returns whether there is none. */
-    private static boolean parseRows(String text, char separator, List<List<String>> rows) throws IOException {
-        try (MappingIterator<List<String>> parsed = new CsvMapper()
-                .readerForListOf(String.class)
-                .with(CsvParser.Feature.WRAP_AS_ARRAY)
-                .with(CsvSchema.emptySchema().withColumnSeparator(separator))
-                .readValues(text)) {
-            while (parsed.hasNextValue()) {
-                rows.add(parsed.nextValue().stream()
-                        .map(InvisibleCharacters::stripEdges)
-                        .toList());
-            }
-            return true;
-        } catch (JsonProcessingException _) {
-            return false;
         }
     }
 
     private static Map<PublicKey, Long> parseAmounts(
-            Path file,
-            List<List<String>> rows,
-            int firstIndex,
-            List<String> header,
-            Function<String, PublicKey> keyParser) {
+            CsvTable table, List<String> header, Function<String, PublicKey> keyParser) {
+        List<List<String>> rows = table.rows();
+        int firstIndex = table.headerIndex() + 1;
         // This precedes the keys' checks, each of which costs a fifth of a millisecond.
         long rowCount = rows.stream()
                 .skip(firstIndex)
@@ -146,11 +106,11 @@ final class PayoutFile {
                     throw new IllegalArgumentException("an earlier row has the same recipient; add the two amounts");
                 }
             } catch (IllegalArgumentException exception) {
-                throw createRowError(file, index, String.valueOf(exception.getMessage()));
+                throw table.createRowError(index, String.valueOf(exception.getMessage()));
             }
         }
         if (amounts.isEmpty()) {
-            throw new IllegalArgumentException(file + " has no row below its header");
+            throw new IllegalArgumentException(table.file() + " has no row below its header");
         }
         return amounts;
     }

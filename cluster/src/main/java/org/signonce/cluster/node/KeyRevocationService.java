@@ -41,6 +41,7 @@ public final class KeyRevocationService {
     private static final Duration FIRST_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(2);
+    private static final TokenAuthority.RevocationSource SOURCE = TokenAuthority.RevocationSource.LIST;
     private static final int PAGE_SIZE = 4096;
     private static final Domain DIGEST_DOMAIN = new Domain("gateway/revocations");
 
@@ -99,7 +100,7 @@ public final class KeyRevocationService {
         List<CredentialScope> configured = files.readRevocations();
         Optional<List<CredentialScope>> stored = store.findList();
         storedCount = stored.map(List::size).orElse(-1);
-        authority.setAwaitingRevocations(!peers.isEmpty());
+        authority.setAwaitingRevocations(SOURCE, !peers.isEmpty());
         adoptRevocations(TokenFiles.mergeRevocations(stored.orElse(List.of()), configured));
         FileReloader.watchFile(environment, fileQueue, files::readRevocations, this::adoptRevocations);
         environment
@@ -141,25 +142,27 @@ public final class KeyRevocationService {
     private void pollPeer(Endpoint peer) {
         fetchRevocations(environment, peer, digest, result -> {
             if (result instanceof CallResult.Success<List<CredentialScope>>(List<CredentialScope> list)
-                    && (!list.isEmpty() || storedCount < 0 || authority.isAwaitingRevocations())) {
+                    && (!list.isEmpty() || storedCount < 0 || authority.isAwaitingRevocations(SOURCE))) {
                 hasPeerAnswered = true;
                 adoptRevocations(list);
             }
             stopAwaitingPeer(peer);
             environment.schedule(
-                    authority.isAwaitingRevocations() ? FIRST_POLL_INTERVAL : POLL_INTERVAL, () -> pollPeer(peer));
+                    authority.isAwaitingRevocations(SOURCE) ? FIRST_POLL_INTERVAL : POLL_INTERVAL,
+                    () -> pollPeer(peer));
         });
     }
 
     private void stopAwaitingPeer(Endpoint peer) {
         awaitedPeers.remove(peer);
-        if (authority.isAwaitingRevocations() && hasPeerAnswered && awaitedPeers.isEmpty()) {
-            authority.setAwaitingRevocations(false);
+        if (authority.isAwaitingRevocations(SOURCE) && hasPeerAnswered && awaitedPeers.isEmpty()) {
+            authority.setAwaitingRevocations(SOURCE, false);
             adoptRevocations(List.of());
         }
     }
 
-    private void adoptRevocations(List<CredentialScope> list) {
+    /** Adds what this gateway lacks of {@code list}. */
+    void adoptRevocations(List<CredentialScope> list) {
         List<CredentialScope> merged = TokenFiles.mergeRevocations(revocations, list);
         if (merged.size() > revocations.size()) {
             revocations = merged;
@@ -171,7 +174,7 @@ public final class KeyRevocationService {
                     .forEach(writer::writeRaw);
             digest = networkId.hash(DIGEST_DOMAIN, writer);
         }
-        if (storedCount < merged.size() && !authority.isAwaitingRevocations()) {
+        if (storedCount < merged.size() && !authority.isAwaitingRevocations(SOURCE)) {
             storedCount = merged.size();
             fileQueue.submit(() -> tryStoreList(merged), isStored -> storedCount = isStored ? storedCount : -1);
         }

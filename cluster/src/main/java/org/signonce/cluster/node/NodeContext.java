@@ -229,18 +229,16 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         var secrets = new AcquirerSecrets(KeyFiles.readSecret(secretFile), reversalKey::get);
         GatewayConfig settings = readSettings(GatewayConfig.DEFAULTS, GatewayConfig.class);
         var gateway = new GatewayNode(environment, settings, directory, getEndpoint(), secrets);
-        new KeyRevocationService(
-                        production, directory.parameters().networkId(), gateway.getTokenAuthority(), getDataDirectory())
-                .start(
-                        new TokenFiles(secretFile),
-                        KeyRevocationService.listGateways(directory, identity.getOrganization()).stream()
-                                .filter(peer -> !peer.equals(getEndpoint()))
-                                .toList());
-        if (config.httpPort() == null) {
-            return gateway;
-        }
-        var address = new InetSocketAddress(getListenHost(), config.httpPort());
-        return new HttpGatewayNode(production, gateway, directory, address);
+        var revocations = new KeyRevocationService(
+                production, directory.parameters().networkId(), gateway.getTokenAuthority(), getDataDirectory());
+        revocations.start(
+                new TokenFiles(secretFile),
+                KeyRevocationService.listGateways(directory, identity.getOrganization()).stream()
+                        .filter(peer -> !peer.equals(getEndpoint()))
+                        .toList());
+        InetSocketAddress address =
+                config.httpPort() == null ? null : new InetSocketAddress(getListenHost(), config.httpPort());
+        return new HttpGatewayNode(production, gateway, directory, address, revocations::adoptRevocations);
     }
 
     private <T> T readSettings(T defaults, Class<T> type) {

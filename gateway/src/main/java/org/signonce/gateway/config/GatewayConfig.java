@@ -26,6 +26,8 @@ import org.signonce.protocol.Committee;
  * @param maxOutboxBytes the outbox size at which payments are refused, if the disk is not full before
  * @param minQuorumOverlap the acquirer's floor on a committee's 2k - n
  * @param memberSites the site of each member of the group, in the order of the network directory; empty if none is declared
+ * @param webhookAllowedNetworks the {@link AddressRange}s that the acquirer's and the merchants' webhooks may reach besides public
+ *     addresses, also without TLS
  */
 public record GatewayConfig(
         int maxBatchSize,
@@ -42,9 +44,10 @@ public record GatewayConfig(
         int takeoverDelayMillis,
         long maxOutboxBytes,
         int minQuorumOverlap,
-        List<String> memberSites) {
-    public static final GatewayConfig DEFAULTS =
-            new GatewayConfig(1_024, 10_000, 40, false, 10, 150, 32, 16_384, 300, 0, 0, 1_000, 1L << 50, 1, List.of());
+        List<String> memberSites,
+        List<String> webhookAllowedNetworks) {
+    public static final GatewayConfig DEFAULTS = new GatewayConfig(
+            1_024, 10_000, 40, false, 10, 150, 32, 16_384, 300, 0, 0, 1_000, 1L << 50, 1, List.of(), List.of());
 
     public GatewayConfig {
         Arguments.requireInRange("max_batch_size", maxBatchSize, 1, CertificateBundle.MAX_CERTIFICATES);
@@ -60,6 +63,8 @@ public record GatewayConfig(
         Arguments.requireInRange("takeover_delay_millis", takeoverDelayMillis, 500, 3_600_000);
         Arguments.requirePositive("max_outbox_bytes", maxOutboxBytes);
         Arguments.requireInRange("min_quorum_overlap", minQuorumOverlap, 1, Committee.MAX_SIZE);
+        webhookAllowedNetworks = List.copyOf(webhookAllowedNetworks);
+        webhookAllowedNetworks.forEach(AddressRange::parse);
         memberSites = List.copyOf(memberSites);
         if (memberSites.stream().distinct().count() == 1) {
             throw new IllegalArgumentException(

@@ -7,6 +7,7 @@ import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.client.ledger.MovementReader;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.ClaimTotals;
 import org.signonce.protocol.api.ledger.MovementQuery;
@@ -64,22 +65,32 @@ final class AccountHandlers {
     }
 
     Consumer<Exchange> prepareList(ApiRequest request) {
-        PublicKey merchant = request.requireMerchant();
-        Parameters query = request.parseQuery("limit", "cursor", "from", "to", "time_zone");
+        PublicKey merchant = request.credential().merchant();
+        Parameters query = request.parseQuery("limit", "cursor", "from", "to", "time_zone", "terminal_id");
+        long terminalId = query.getInteger(
+                "terminal_id", 0, Long.MAX_VALUE, request.credential().terminalId());
+        if (terminalId != request.credential().terminalId()) {
+            request.requireMerchant();
+        }
         int limit = (int) query.getInteger("limit", 1, MAX_LIST_LIMIT, DEFAULT_LIST_LIMIT);
         DateRange range = DateRange.parseQuery(parameters, query);
         MovementReader.Position cursor =
                 query.hasField("cursor") ? query.parseString("cursor", PaymentListing::parseCursor) : null;
         MovementReader.Position start =
                 cursor != null ? cursor : MovementReader.Position.createEndOfBatch(range.toHeight());
-        var reader = new MovementReader(ledger, merchant, start, range.fromHeight(), limit + 1);
+        var reader = new MovementReader(
+                ledger,
+                merchant,
+                start,
+                range.fromHeight(),
+                terminalId == GatewayCredential.ALL_TERMINALS ? limit + 1 : MovementQuery.MAX_LIMIT);
         return limiter.limitAction(
                 merchant,
                 exchange -> requireMovement(
                         exchange,
                         merchant,
                         cursor,
-                        new PaymentListing(exchange, merchant, notes, reader, limit)::readPayments));
+                        new PaymentListing(exchange, merchant, terminalId, notes, reader, limit)::readPayments));
     }
 
     /** Every cursor that a page returns is the position of one of the merchant's movements. */

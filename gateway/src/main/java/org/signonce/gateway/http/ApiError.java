@@ -1,8 +1,11 @@
 package org.signonce.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.AcquirerKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.rpc.CallResult;
@@ -34,6 +37,14 @@ record ApiError(
             "this request needs the merchant's API key, not a terminal's",
             "Authorization",
             false);
+    static final ApiError NO_ACQUIRER_ROUTE = new ApiError(
+            403,
+            "merchant_key_required",
+            "this request needs the API key of a merchant or a terminal, not the acquirer's",
+            "Authorization",
+            false);
+    static final ApiError ACQUIRER_KEY_REQUIRED = new ApiError(
+            403, "acquirer_key_required", "this request needs an API key of the acquirer", "Authorization", false);
     static final ApiError PAYMENT_NOT_FOUND =
             new ApiError(404, "payment_not_found", "the ledger holds no such payment for this API key", "id", false);
     /** Retryable, so that a terminal that was written without this field keeps its reversal until it is upgraded. */
@@ -61,6 +72,16 @@ record ApiError(
 
     static ApiError ofInvalidParameter(String param, String requirement) {
         return new ApiError(400, "invalid_parameter", param + " " + requirement, param, false);
+    }
+
+    static ApiError ofMissingScope(Set<AcquirerKey.Scope> scopes) {
+        String names = scopes.stream().map(AcquirerKey.Scope::toString).collect(Collectors.joining(" or "));
+        return new ApiError(
+                403, "scope_required", "this request needs a key with the scope " + names, "Authorization", false);
+    }
+
+    static ApiError ofUnavailable(String message) {
+        return new ApiError(503, "unavailable", message, null, true);
     }
 
     static ApiError ofMalformedRequest(String message) {
@@ -105,6 +126,11 @@ record ApiError(
             default -> refusal.isRetryable() ? null : "payment";
         };
         return new ApiError(status, refusal.getExternalName(), refusal.getDescription(), param, refusal.isRetryable());
+    }
+
+    /** Returns this error of a list's item as one of the whole request. {@code item} is a path such as {@code terminals[3]}. */
+    ApiError qualifyParam(String item) {
+        return new ApiError(status, code, item + ": " + message, param == null ? item : item + "." + param, retryable);
     }
 
     ApiError appendMessage(String sentence) {

@@ -12,8 +12,12 @@ import org.signonce.protocol.crypto.PublicKey;
  *
  * @param pathId the path's {@code {id}} segment, or the empty string
  */
-record ApiRequest(
-        GatewayCredential credential, HttpRequest head, QueryStringDecoder uri, String pathId, Supplier<byte[]> body) {
+record ApiRequest(ApiCaller caller, HttpRequest head, QueryStringDecoder uri, String pathId, Supplier<byte[]> body) {
+    /** Requires a merchant's route, to which the {@link Router} admits no other caller. */
+    GatewayCredential credential() {
+        return ((ApiCaller.Merchant) caller).credential();
+    }
+
     Parameters parseBody(List<String> names) {
         return Parameters.parseBody(body.get(), names);
     }
@@ -30,9 +34,9 @@ record ApiRequest(
 
     /** Returns the merchant's account, or rejects a terminal's API key. */
     PublicKey requireMerchant() {
-        if (!credential.isMerchantWide()) {
+        if (!credential().isMerchantWide()) {
             throw new ApiException(ApiError.MERCHANT_KEY_REQUIRED);
         }
-        return credential.merchant();
+        return credential().merchant();
     }
 }

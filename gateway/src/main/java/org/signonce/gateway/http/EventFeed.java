@@ -1,99 +1,81 @@
 package org.signonce.gateway.http;
 
-import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
-import org.signonce.client.ledger.PaymentFeed;
+import org.signonce.gateway.feed.EncodedEvent;
+import org.signonce.gateway.feed.EventCursor;
+import org.signonce.gateway.feed.EventSource;
+import org.signonce.protocol.api.ledger.AcquirerFeedQuery;
+import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
-import org.signonce.protocol.api.ledger.SealedBatch;
-import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
 
-/** Serves a merchant's payment events, oldest first. A cursor holds ledger positions, so any gateway continues it for ever. */
-record EventFeed(Environment environment, LedgerClient ledger, MerchantNotes notes, MerchantLimiter limiter) {
+/** Serves the payment events of one merchant or of all, oldest first. */
+record EventFeed(LedgerClient ledger, LedgerEventSource source) {
     private static final int DEFAULT_LIMIT = 100;
-    private static final String CURSOR_PREFIX = "ev1_";
-    private static final Codec<List<PaymentEvent.Position>> CURSOR_CODEC =
-            Codec.of(PaymentEvent.Position::readFrom).toListCodec("partition count", SealedBatch.MAX_PARTITIONS);
 
     /** A partition can have this many batches beyond the sealed one. */
     private static final int MAX_UNSEALED_BATCHES = 2;
 
-    private record EventPage(List<EventView> events, String nextCursor, boolean hasMore, long confirmedHeight) {}
-
-    Consumer<Exchange> prepareRead(ApiRequest request) {
+    Consumer<Exchange> prepareMerchantRead(ApiRequest request) {
         PublicKey merchant = request.requireMerchant();
-        Parameters query = request.parseQuery("cursor", "limit", "type", "from", "to", "time_zone");
-        int limit = (int) query.getInteger("limit", 1, PaymentFeedQuery.MAX_LIMIT, DEFAULT_LIMIT);
-        PaymentEvent.Kind kind = query.hasField("type") ? query.parseString("type", EventFeed::parseKind) : null;
-        DateRange range = DateRange.parseQuery(ledger.getRouting().directory().parameters(), query);
-        List<PaymentEvent.Position> start = query.hasField("cursor")
-                ? query.parseString("cursor", this::parseCursor)
-                : Collections.nCopies(
-                        ledger.getRouting().getPartitionCount(),
-                        PaymentEvent.Position.createStartOfBatch(range.fromHeight()));
-        return limiter.limitAction(
-                merchant,
-                exchange -> AccountHandlers.fetchProgress(ledger, exchange, progress -> {
-                    long maxHeight = progress.getSealedHeight() + MAX_UNSEALED_BATCHES;
-                    if (query.hasField("cursor")
-                            && start.stream()
-                                    .anyMatch(
-                                            position -> position.height() > Math.max(maxHeight, range.fromHeight()))) {
-                        exchange.sendError(PaymentListing.INVALID_CURSOR);
-                        return;
-                    }
-                    Consumer<PaymentFeed> onFeed =
-                            feed -> sendPage(exchange, merchant, feed, progress.confirmedHeight());
-                    ledger.getMerchantQueries()
-                            .readFeed(
-                                    merchant,
-                                    kind,
-                                    start,
-                                    range.toHeight(),
-                                    limit,
-                                    AccountHandlers.forwardFailure(exchange, onFeed));
-                }));
+        return prepareRead(
+                request.parseQuery("cursor", "limit", "type", "from", "to", "time_zone"),
+                PaymentFeedQuery.MAX_LIMIT,
+                (query, callback) -> source.readMerchantEvents(merchant, query, callback));
     }
 
-    private void sendPage(Exchange exchange, PublicKey merchant, PaymentFeed feed, long confirmedHeight) {
-        List<PaymentEvent> events =
-                feed.items().stream().map(PaymentFeed.Item::event).toList();
-        String cursor = CURSOR_PREFIX
-                + Base64.getUrlEncoder().withoutPadding().encodeToString(CURSOR_CODEC.encode(feed.next()));
-        Function<MerchantNotes.Texts, byte[]> encodePage = texts -> Exchange.encodeJson(new EventPage(
-                events.stream()
-                        .map(event -> EventView.of(ledger.getRouting(), event, texts))
-                        .toList(),
-                cursor,
-                feed.hasMore(),
-                confirmedHeight));
-        notes.fetchTexts(
-                exchange,
-                merchant,
-                List.of(),
-                events,
-                texts -> environment.offload(
-                        () -> encodePage.apply(texts), body -> exchange.sendBytes(200, "application/json", body)));
+    Consumer<Exchange> prepareAcquirerRead(ApiRequest request) {
+        Parameters fields = request.parseQuery("cursor", "limit", "type", "from", "to", "time_zone", "partition");
+        Integer partition = fields.hasField("partition")
+                ? (int) fields.getInteger("partition", 0, ledger.getRouting().getPartitionCount() - 1L)
+                : null;
+        return prepareRead(
+                fields,
+                AcquirerFeedQuery.MAX_LIMIT,
+                (query, callback) -> source.readAcquirerEvents(List.of(), partition, query, callback));
     }
 
-    private List<PaymentEvent.Position> parseCursor(String cursor) {
-        List<PaymentEvent.Position> positions = cursor.startsWith(CURSOR_PREFIX)
-                ? CURSOR_CODEC.decode(
-                        ledger.getRouting().directory().parameters().networkId(),
-                        Base64.getUrlDecoder().decode(cursor.substring(CURSOR_PREFIX.length())))
-                : List.of();
-        if (positions.size() != ledger.getRouting().getPartitionCount()) {
-            throw new IllegalArgumentException("expected the next_cursor of an earlier page");
-        }
-        return positions;
+    /** Returns whether no page can have returned {@code cursor} yet, unless its request started at {@code fromHeight}. */
+    static boolean isInFuture(EventCursor cursor, PartitionStatus progress, long fromHeight) {
+        return cursor.getMaxHeight() > Math.max(progress.getSealedHeight() + MAX_UNSEALED_BATCHES, fromHeight);
+    }
+
+    private Consumer<Exchange> prepareRead(
+            Parameters fields,
+            int maxLimit,
+            BiConsumer<EventSource.Query, Consumer<CallResult<EventSource.Page>>> reader) {
+        int limit = (int) fields.getInteger("limit", 1, maxLimit, DEFAULT_LIMIT);
+        PaymentEvent.Kind kind = fields.hasField("type") ? fields.parseString("type", EventFeed::parseKind) : null;
+        DateRange range = DateRange.parseQuery(ledger.getRouting().directory().parameters(), fields);
+        EventCursor start = fields.hasField("cursor")
+                ? fields.parseString("cursor", text -> EventCursor.parse(ledger.getRouting(), text))
+                : EventCursor.createStartOfBatch(ledger.getRouting(), range.fromHeight());
+        return exchange -> AccountHandlers.fetchProgress(ledger, exchange, progress -> {
+            if (isInFuture(start, progress, range.fromHeight())) {
+                exchange.sendError(PaymentListing.INVALID_CURSOR);
+            } else {
+                reader.accept(
+                        new EventSource.Query(start, kind, range.toHeight(), limit),
+                        AccountHandlers.forwardFailure(
+                                exchange, page -> sendPage(exchange, page, progress.confirmedHeight())));
+            }
+        });
+    }
+
+    /** The events are last, so that a client which parses a stream can ask for the next page at once. */
+    private void sendPage(Exchange exchange, EventSource.Page page, long confirmedHeight) {
+        String prefix = "{\"next_cursor\":\"" + page.next() + "\",\"has_more\":" + page.hasMore()
+                + ",\"confirmed_height\":" + confirmedHeight + ",\"events\":";
+        source.runTask(
+                () -> EncodedEvent.encodeArray(prefix, page.events(), "}"),
+                body -> exchange.sendBytes(200, "application/json", body));
     }
 
     private static PaymentEvent.Kind parseKind(String name) {

@@ -6,6 +6,7 @@ import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
 
 /** The JSON form of a payment event. */
 record EventView(
@@ -13,10 +14,12 @@ record EventView(
         String type,
         long height,
         String ledgerTime,
+        PublicKey merchant,
         long amount,
         Hash spendId,
         String paymentId,
         @Nullable String orderReference,
+        @Nullable Long tipAmount,
         @Nullable String refundId) {
     static EventView of(LedgerRouting routing, PaymentEvent event, MerchantNotes.Texts texts) {
         PaymentEvent.Position position = event.position();
@@ -27,10 +30,12 @@ record EventView(
                 formatKind(event.kind()),
                 position.height(),
                 SettlementReport.formatBatchTime(routing.directory().parameters(), position.height()),
+                spend.payee().key(),
                 event.amount(),
                 spend.id(),
                 spend.paymentId().toString(),
                 texts.findOrderReference(spend),
+                texts.findTipAmount(spend),
                 texts.findRefundId(event));
     }
 

@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.production.NettyChannels;
 import org.slf4j.Logger;
@@ -255,10 +254,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (head.protocolVersion().minorVersion() > 0 && !head.headers().contains(HttpHeaderNames.HOST)) {
             throw new ApiException(ApiError.ofMalformedRequest("an HTTP/1.1 request needs a Host header"));
         }
-        GatewayCredential credential =
-                server.authenticate(channel, head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        ApiCaller caller = server.authenticate(channel, head.headers().get(HttpHeaderNames.AUTHORIZATION));
         var uri = new QueryStringDecoder(head.uri());
-        Router.Match match = server.getRouter().matchRoute(head.method(), uri.rawPath());
+        Router.Match match = server.getRouter().matchRoute(caller, head.method(), uri.rawPath());
         requireBodySize(uri, HttpUtil.getContentLength(head, 0L));
         if (HttpUtil.is100ContinueExpected(head)) {
             var _ = channel.writeAndFlush(
@@ -266,15 +264,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         var body = new ByteArrayOutputStream(0);
         partial = new PartialRequest(
-                new ApiRequest(credential, head, uri, match.pathId(), body::toByteArray), match.handler(), body);
+                new ApiRequest(caller, head, uri, match.pathId(), body::toByteArray), match.handler(), body);
         setTimeout(READ_TIMEOUT_MILLIS);
     }
 
     private void appendContent(PartialRequest current, HttpContent content) throws IOException {
         int length = content.content().readableBytes();
         requireBodySize(current.request().uri(), (long) reservedBytes + length);
-        if (!server.getBodyByteLimiter()
-                .tryAcquire(current.request().credential().merchant(), length)) {
+        if (!server.getBodyByteLimiter().tryAcquire(current.request().caller().getLimiterKey(), length)) {
             throw new ApiException(ApiError.OVERLOADED);
         }
         reservedBytes += length;
@@ -314,7 +311,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void releaseRequest() {
         if (partial != null) {
-            server.getBodyByteLimiter().release(partial.request().credential().merchant(), reservedBytes);
+            server.getBodyByteLimiter().release(partial.request().caller().getLimiterKey(), reservedBytes);
         }
         partial = null;
         reservedBytes = 0;

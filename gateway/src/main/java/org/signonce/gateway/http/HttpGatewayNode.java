@@ -4,13 +4,16 @@ import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.GatewayNode;
 import org.signonce.gateway.settlement.SettlementService;
+import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Node;
 import org.signonce.runtime.config.ConfigException;
@@ -18,7 +21,7 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ListenException;
 import org.signonce.runtime.production.ProductionEnvironment;
 
-/** A gateway that also serves the HTTP API, which {@code docs/openapi.yaml} specifies. */
+/** A gateway that also holds the acquirer's table, and serves the HTTP API that {@code docs/openapi.yaml} specifies. */
 public final class HttpGatewayNode implements Node {
     /** Covers a ledger partition's brief overload. */
     private static final Duration LEDGER_RETRY_TIMEOUT = Duration.ofSeconds(2);
@@ -32,14 +35,21 @@ public final class HttpGatewayNode implements Node {
     private final ProductionEnvironment environment;
     private final GatewayNode gateway;
     private final NetworkDirectory directory;
-    private final InetSocketAddress address;
+    private final @Nullable InetSocketAddress address;
+    private final Consumer<List<CredentialScope>> revocationListener;
     private volatile @Nullable ChannelFuture binding;
 
+    /**
+     * @param address null for a gateway without the HTTP API
+     * @param revocationListener adds the keys that the acquirer revokes through the API to the gateway's list
+     */
     public HttpGatewayNode(
             ProductionEnvironment environment,
             GatewayNode gateway,
             NetworkDirectory directory,
-            InetSocketAddress address) {
+            @Nullable InetSocketAddress address,
+            Consumer<List<CredentialScope>> revocationListener) {
+        this.revocationListener = revocationListener;
         this.environment = environment;
         this.gateway = gateway;
         this.directory = directory;
@@ -49,8 +59,14 @@ public final class HttpGatewayNode implements Node {
     @Override
     public void start() {
         gateway.start();
+        LedgerClient ledger = gateway.createLedgerClient(environment, LEDGER_RETRY_TIMEOUT);
+        var acquirer = new AcquirerServices(environment, gateway, ledger, revocationListener);
+        acquirer.start();
+        if (address == null) {
+            return;
+        }
         try {
-            binding = new HttpServer(environment, gateway.getTokenAuthority(), createRouter())
+            binding = new HttpServer(environment, gateway.getTokenAuthority(), createRouter(ledger, acquirer))
                     .bind(address, new WalletRelay(environment, directory));
         } catch (SSLException exception) {
             throw new ConfigException("cannot use the TLS identity for HTTP: " + exception.getMessage(), exception);
@@ -59,7 +75,9 @@ public final class HttpGatewayNode implements Node {
 
     /** Blocks until the port is bound. Call it after {@link #start}, outside the event loop. */
     public void awaitListening() {
-        ListenException.awaitBinding(Objects.requireNonNull(binding), address);
+        if (address != null) {
+            ListenException.awaitBinding(Objects.requireNonNull(binding), address);
+        }
     }
 
     @Override
@@ -80,10 +98,9 @@ public final class HttpGatewayNode implements Node {
         gateway.stop(onStopped);
     }
 
-    private Router createRouter() {
+    private Router createRouter(LedgerClient ledger, AcquirerServices acquirer) {
         NetworkId networkId = directory.parameters().networkId();
         SettlementService settlements = gateway.getSettlementService();
-        LedgerClient ledger = gateway.createLedgerClient(environment, LEDGER_RETRY_TIMEOUT);
         var notes = new MerchantNotes(ledger, settlements);
         var limiter = new MerchantLimiter(MAX_QUERIES, MAX_QUERIES_PER_MERCHANT);
         var submissions = new SubmissionHandlers(environment, networkId, gateway.getPaymentForwarder(), settlements);
@@ -91,8 +108,9 @@ public final class HttpGatewayNode implements Node {
         var accounts = new AccountHandlers(
                 environment, notes, gateway.createLedgerClient(environment, REPORT_RETRY_TIMEOUT), limiter);
         var payouts = new PayoutHandler(environment, networkId, ledger, notes, limiter);
+        var feed = new EventFeed(ledger, new LedgerEventSource(environment, ledger, gateway::getReversalKey));
         var deferred = new DeferredHandlers(networkId, gateway.getDeferredService());
-        return new HoldHandlers(networkId, submissions, gateway.getCaptureService())
+        Router router = new HoldHandlers(networkId, submissions, gateway.getCaptureService())
                 .addRoutes(new Router())
                 .addRoute(HttpMethod.POST, "/v1/payments", submissions::preparePayment)
                 .addRoute(HttpMethod.POST, "/v1/payment-batches", submissions::prepareBatch)
@@ -106,13 +124,15 @@ public final class HttpGatewayNode implements Node {
                 .addRoute(HttpMethod.GET, "/v1/double-spends", deferred::prepareReports)
                 .addRoute(HttpMethod.GET, "/v1/settlement", accounts::prepareStatus)
                 .addRoute(HttpMethod.GET, "/v1/settlement/report", accounts::prepareReport)
-                .addRoute(HttpMethod.GET, "/v1/events", new EventFeed(environment, ledger, notes, limiter)::prepareRead)
+                .addRoute(HttpMethod.GET, "/v1/events", limiter.limitHandler(feed::prepareMerchantRead))
                 .addRoute(HttpMethod.POST, "/v1/order-references", payments::prepareOrderReference)
+                .addRoute(HttpMethod.POST, "/v1/tips", payments::prepareTip)
                 .addRoute(HttpMethod.POST, "/v1/payouts", payouts::preparePayout)
                 .addRoute(HttpMethod.GET, "/v1/committees", new CommitteeHandler(ledger, limiter)::prepareList)
                 .addRoute(
                         HttpMethod.GET,
                         "/v1/evidence",
                         new EvidenceStream(environment, directory, gateway.getTokenAuthority())::prepareSubscription);
+        return acquirer.addRoutes(router, feed, limiter);
     }
 }

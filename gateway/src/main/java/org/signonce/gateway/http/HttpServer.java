@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.AcquirerKey;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.codec.DecodeException;
@@ -67,17 +68,17 @@ final class HttpServer {
         return router;
     }
 
-    /** Returns the credential in an Authorization header, or throws {@link ApiException}. */
-    GatewayCredential authenticate(Channel channel, @Nullable String authorization) {
+    /** Returns the holder of the key in an Authorization header, or throws {@link ApiException}. */
+    ApiCaller authenticate(Channel channel, @Nullable String authorization) {
         if (tokens.isAwaitingRevocations()) {
             throw new ApiException(ApiError.ofRefusal(RefusalCode.UNAVAILABLE));
         }
-        GatewayCredential credential = parseCredential(authorization);
-        if (credential == null || !tokens.verify(credential)) {
+        ApiCaller caller = findCaller(authorization);
+        if (caller == null) {
             throw new ApiException(ApiError.UNAUTHENTICATED);
         }
         environment.getInboundConnections().markIdentified(channel, /* isEvictable= */ true);
-        return credential;
+        return caller;
     }
 
     MerchantLimiter getBodyByteLimiter() {
@@ -113,12 +114,18 @@ final class HttpServer {
         environment.schedule(SWEEP_INTERVAL, this::closeExpiredConnections);
     }
 
-    private static @Nullable GatewayCredential parseCredential(@Nullable String authorization) {
+    private @Nullable ApiCaller findCaller(@Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             return null;
         }
+        String apiKey = authorization.substring(BEARER_PREFIX.length());
         try {
-            return GatewayCredential.parseApiKey(authorization.substring(BEARER_PREFIX.length()));
+            if (apiKey.startsWith(AcquirerKey.TEXT_PREFIX)) {
+                AcquirerKey key = AcquirerKey.parseApiKey(apiKey);
+                return tokens.verifyAcquirerKey(key) ? new ApiCaller.Acquirer(key) : null;
+            }
+            GatewayCredential credential = GatewayCredential.parseApiKey(apiKey);
+            return tokens.verify(credential) ? new ApiCaller.Merchant(credential) : null;
         } catch (IllegalArgumentException | DecodeException _) {
             return null;
         }

@@ -36,6 +36,11 @@ final class MerchantLimiter {
         };
     }
 
+    /** Applies {@link #limitAction} to each action of {@code handler}, for the request's caller. */
+    Router.RequestHandler limitHandler(Router.RequestHandler handler) {
+        return request -> limitAction(request.caller().getLimiterKey(), handler.prepareAction(request));
+    }
+
     private boolean tryAbortStalledStream(PublicKey merchant) {
         boolean isAtOwnLimit = countsByMerchant.getOrDefault(merchant, 0) >= maxCountPerMerchant;
         Optional<Exchange> stalled = merchantsByExchange.entrySet().stream()

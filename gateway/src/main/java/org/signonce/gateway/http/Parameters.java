@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +27,7 @@ final class Parameters {
     static final long MAX_EXACT_INTEGER = (1L << 53) - 1;
 
     private static final int MAX_TEXT_LENGTH = 255;
-    private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,18}");
+    private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,19}");
 
     private final JsonNode fields;
 
@@ -92,7 +93,7 @@ final class Parameters {
             if (values.size() > 1) {
                 throw ApiException.ofInvalidParameter(name, "must be given at most once");
             } else if (DECIMAL.matcher(values.getFirst()).matches()) {
-                fields.put(name, Long.parseLong(values.getFirst()));
+                fields.put(name, new BigInteger(values.getFirst()));
             } else {
                 fields.put(name, values.getFirst());
             }
@@ -102,6 +103,30 @@ final class Parameters {
 
     boolean hasField(String name) {
         return fields.hasNonNull(name);
+    }
+
+    /** Returns whether the request sets {@code name} to null. */
+    boolean isNull(String name) {
+        return fields.path(name).isNull();
+    }
+
+    boolean getBoolean(String name, boolean defaultValue) {
+        if (hasField(name) && !fields.path(name).isBoolean()) {
+            throw ApiException.ofInvalidParameter(name, "must be true or false");
+        }
+        return hasField(name) ? fields.path(name).booleanValue() : defaultValue;
+    }
+
+    /** Takes a decimal string too, which is how a response gives an ID from 2^53 on. */
+    long getTerminalId(String name) {
+        return fields.path(name).isTextual()
+                ? parseString(name, text -> {
+                    if (!DECIMAL.matcher(text).matches() || new BigInteger(text).bitLength() >= Long.SIZE) {
+                        throw new IllegalArgumentException("expected an integer from 0 to " + Long.MAX_VALUE);
+                    }
+                    return Long.valueOf(text);
+                })
+                : getInteger(name, 0, Long.MAX_VALUE);
     }
 
     long getInteger(String name, long min, long max) {

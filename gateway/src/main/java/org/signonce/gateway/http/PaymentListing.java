@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.MovementReader;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -21,11 +22,14 @@ final class PaymentListing {
 
     /** Bounds the movements of other kinds that one request skips. */
     private static final int MAX_SKIPPED_MOVEMENTS = 256;
+    /** The same for the list of one terminal, which also skips the payments of the others. */
+    private static final int MAX_SKIPPED_MOVEMENTS_OF_TERMINAL = 8192;
 
     private static final Pattern CURSOR = Pattern.compile("([0-9]{1,18})-([0-9]{1,9})-([0-9]{1,18})");
 
     private final Exchange exchange;
     private final PublicKey merchant;
+    private final long terminalId;
     private final MerchantNotes notes;
     private final MovementReader reader;
     private final int limit;
@@ -36,9 +40,17 @@ final class PaymentListing {
     private record PaymentPage(
             List<PaymentView> payments, @Nullable String nextCursor) {}
 
-    PaymentListing(Exchange exchange, PublicKey merchant, MerchantNotes notes, MovementReader reader, int limit) {
+    /** {@code terminalId} may be {@link GatewayCredential#ALL_TERMINALS}. */
+    PaymentListing(
+            Exchange exchange,
+            PublicKey merchant,
+            long terminalId,
+            MerchantNotes notes,
+            MovementReader reader,
+            int limit) {
         this.exchange = exchange;
         this.merchant = merchant;
+        this.terminalId = terminalId;
         this.notes = notes;
         this.reader = reader;
         this.limit = limit;
@@ -58,9 +70,14 @@ final class PaymentListing {
     }
 
     private void addMovements(List<MovementReader.Item> items) {
+        boolean isFiltered = terminalId != GatewayCredential.ALL_TERMINALS;
+        int maxSkippedCount = isFiltered ? MAX_SKIPPED_MOVEMENTS_OF_TERMINAL : MAX_SKIPPED_MOVEMENTS;
         for (MovementReader.Item item : items) {
             Spend spend = item.movement().spend();
-            if (spend == null ? skippedCount == MAX_SKIPPED_MOVEMENTS : found.size() == limit) {
+            if (spend != null && isFiltered && spend.paymentId().terminalId() != terminalId) {
+                spend = null;
+            }
+            if (spend == null ? skippedCount == maxSkippedCount : found.size() == limit) {
                 MovementReader.Position last = Objects.requireNonNull(lastPosition);
                 sendPage(last.height() + "-" + last.partition() + "-" + last.index());
                 return;

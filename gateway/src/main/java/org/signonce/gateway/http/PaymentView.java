@@ -27,11 +27,12 @@ record PaymentView(
         @Nullable Long refundedAmount,
         @Nullable Long owedAmount,
         @Nullable String orderReference,
+        @Nullable Long tipAmount,
         @Nullable Long height,
         @Nullable String ledgerTime,
         @Nullable List<EventView> events,
         @Nullable HoldView hold) {
-    static PaymentView ofAccepted(Spend spend, @Nullable String orderReference) {
+    static PaymentView ofAccepted(Spend spend, @Nullable String orderReference, @Nullable Long tipAmount) {
         return new PaymentView(
                 formatId(spend),
                 spend.id(),
@@ -42,6 +43,7 @@ record PaymentView(
                 null,
                 null,
                 orderReference,
+                tipAmount,
                 null,
                 null,
                 null,
@@ -58,6 +60,7 @@ record PaymentView(
                 outcome.paidAmount(),
                 outcome.refundedAmount(),
                 outcome.owedAmount(),
+                null,
                 null,
                 null,
                 null,
@@ -86,6 +89,7 @@ record PaymentView(
                 view.refundedAmount,
                 view.owedAmount,
                 texts.findOrderReference(spend),
+                texts.findTipAmount(spend),
                 decision == null ? null : decision.height(),
                 decision == null ? null : SettlementReport.formatBatchTime(parameters, decision.height()),
                 events,

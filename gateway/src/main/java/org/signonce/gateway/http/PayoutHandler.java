@@ -196,7 +196,15 @@ record PayoutHandler(
                 new ApiError(409, RefusalCode.INSUFFICIENT_FUNDS.getExternalName(), message, "transfers", false));
     }
 
+    /** The notes precede the transfers, so that no report lacks them. If one is refused, only the report is affected. */
     private void submitTransfers(Exchange exchange, Payout payout, boolean isRepeated) {
+        notes.settlements()
+                .addNotes(
+                        PayoutNotes.createNotes(payout.id(), payout.transfers()),
+                        AccountHandlers.forwardFailure(exchange, _ -> runTransfers(exchange, payout, isRepeated)));
+    }
+
+    private void runTransfers(Exchange exchange, Payout payout, boolean isRepeated) {
         ledger.submitOperations(payout.transfers(), AccountHandlers.forwardFailure(exchange, decisions -> {
             List<TransferView> views = new ArrayList<>();
             long paidAmount = 0;

@@ -2,11 +2,14 @@ package org.signonce.gateway.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.signonce.protocol.api.gateway.AcquirerKey;
 
 /** Maps a method and a path to a handler. */
 final class Router {
@@ -23,23 +26,45 @@ final class Router {
 
     record Match(RequestHandler handler, String pathId) {}
 
-    private record Route(HttpMethod method, Pattern path, RequestHandler handler) {}
+    /** @param scopes of an acquirer's key, any of which admits it; empty for a merchant's route */
+    private record Route(HttpMethod method, Pattern path, Set<AcquirerKey.Scope> scopes, RequestHandler handler) {
+        void requireAccess(ApiCaller caller) {
+            switch (caller) {
+                case ApiCaller.Merchant _
+                when !scopes.isEmpty() -> throw new ApiException(ApiError.ACQUIRER_KEY_REQUIRED);
+                case ApiCaller.Merchant _ -> {}
+                case ApiCaller.Acquirer _ when scopes.isEmpty() -> throw new ApiException(ApiError.NO_ACQUIRER_ROUTE);
+                case ApiCaller.Acquirer(AcquirerKey key) -> {
+                    if (Collections.disjoint(scopes, key.scopes())) {
+                        throw new ApiException(ApiError.ofMissingScope(scopes));
+                    }
+                }
+            }
+        }
+    }
 
     private final List<Route> routes = new ArrayList<>();
 
     /** {@code pathTemplate} may contain one {@code {id}} segment. */
     Router addRoute(HttpMethod method, String pathTemplate, RequestHandler handler) {
-        routes.add(new Route(method, Pattern.compile(pathTemplate.replace("{id}", "([^/]+)")), handler));
+        return addAcquirerRoute(method, pathTemplate, Set.of(), handler);
+    }
+
+    /** Adds a route for the acquirer's keys that have one of {@code scopes}. */
+    Router addAcquirerRoute(
+            HttpMethod method, String pathTemplate, Set<AcquirerKey.Scope> scopes, RequestHandler handler) {
+        routes.add(new Route(method, Pattern.compile(pathTemplate.replace("{id}", "([^/]+)")), scopes, handler));
         return this;
     }
 
     /** Treats HEAD as GET, and an absolute-form {@code target} as its path. */
-    Match matchRoute(HttpMethod method, String target) {
+    Match matchRoute(ApiCaller caller, HttpMethod method, String target) {
         String path = target.startsWith("/") ? target : ORIGIN.matcher(target).replaceFirst("");
         HttpMethod routedMethod = method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method;
         for (Route route : routes) {
             Matcher matcher = route.path().matcher(path);
             if (route.method().equals(routedMethod) && matcher.matches()) {
+                route.requireAccess(caller);
                 return new Match(route.handler(), matcher.groupCount() == 0 ? "" : matcher.group(1));
             }
         }

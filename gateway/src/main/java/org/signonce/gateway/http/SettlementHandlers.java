@@ -41,6 +41,12 @@ final class SettlementHandlers {
             "this payment_id has another order_reference, which cannot be changed",
             MerchantNotes.ORDER_REFERENCE,
             false);
+    private static final ApiError TIP_EXISTS = new ApiError(
+            409,
+            "tip_exists",
+            "this payment_id has another tip_amount, which cannot be changed",
+            MerchantNotes.TIP_AMOUNT,
+            false);
     private static final int MAX_LOOKUPS = 1024;
     private static final List<String> REVERSAL_FIELDS = List.of("payment", "payment_id");
 
@@ -122,16 +128,33 @@ final class SettlementHandlers {
 
     Consumer<Exchange> prepareOrderReference(ApiRequest request) {
         Parameters fields = request.parseBody(List.of("payment_id", MerchantNotes.ORDER_REFERENCE));
-        PaymentId paymentId = fields.parseString("payment_id", PaymentId::parse);
-        if (!request.credential().isMerchantWide() && request.credential().terminalId() != paymentId.terminalId()) {
-            throw new ApiException(ApiError.MERCHANT_KEY_REQUIRED);
-        }
+        PaymentId paymentId = parseOwnPaymentId(request, fields);
         var note = new Operation.AddNote(
                 request.credential().merchant(),
                 MerchantNotes.createTapSubject(paymentId),
                 fields.getText(MerchantNotes.ORDER_REFERENCE));
         var view = Map.of("payment_id", paymentId.toString(), MerchantNotes.ORDER_REFERENCE, note.text());
         return exchange -> notes.storeNote(exchange, note, REFERENCE_EXISTS, () -> exchange.sendJson(view));
+    }
+
+    /** The ledger may not have the payment yet, so the request states the amount that bounds the tip. */
+    Consumer<Exchange> prepareTip(ApiRequest request) {
+        Parameters fields = request.parseBody(List.of("payment_id", "amount", MerchantNotes.TIP_AMOUNT));
+        PaymentId paymentId = parseOwnPaymentId(request, fields);
+        long amount = fields.getAmount();
+        long tipAmount = fields.getInteger(MerchantNotes.TIP_AMOUNT, 0, amount);
+        Operation.AddNote note =
+                MerchantNotes.createTipNote(request.credential().merchant(), paymentId, amount, tipAmount);
+        var view = Map.of("payment_id", paymentId.toString(), "amount", amount, MerchantNotes.TIP_AMOUNT, tipAmount);
+        return exchange -> notes.storeNote(exchange, note, TIP_EXISTS, () -> exchange.sendJson(view));
+    }
+
+    private static PaymentId parseOwnPaymentId(ApiRequest request, Parameters fields) {
+        PaymentId paymentId = fields.parseString("payment_id", PaymentId::parse);
+        if (!request.credential().isMerchantWide() && request.credential().terminalId() != paymentId.terminalId()) {
+            throw new ApiException(ApiError.MERCHANT_KEY_REQUIRED);
+        }
+        return paymentId;
     }
 
     /** Takes the wallet's bytes instead of an ID, because a terminal must also reverse a payment that got no response. */

@@ -8,20 +8,22 @@ import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.MovementReader;
+import org.signonce.protocol.CsvText;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Environment;
 
@@ -47,8 +49,10 @@ final class SettlementReport {
             "id",
             "order_reference",
             "cause",
-            "refund_id");
-    private static final Pattern FORMULA_START = Pattern.compile("[-=+@'\\p{IsWhite_Space}\\p{Cc}\\p{Cf}]");
+            "refund_id",
+            "tip_amount",
+            "recipient",
+            "payout_id");
 
     private final Environment environment;
     private final Exchange exchange;
@@ -102,8 +106,14 @@ final class SettlementReport {
                 .filter(Objects::nonNull)
                 .toList();
         repayments.findCauses(exchange, items, causes -> {
-            Consumer<MerchantNotes.Texts> onTexts = texts -> environment.offload(
-                    () -> formatRows(items, causes, texts), chunk -> sendChunk(chunk, items.isEmpty()));
+            Consumer<MerchantNotes.Texts> onTexts = texts -> PayoutNotes.findTransfers(
+                    notes,
+                    exchange,
+                    merchant,
+                    items,
+                    payouts -> environment.offload(
+                            () -> formatRows(items, causes, texts, payouts),
+                            chunk -> sendChunk(chunk, items.isEmpty())));
             notes.fetchTexts(exchange, merchant, spends, causes.values(), onTexts);
         });
     }
@@ -120,7 +130,8 @@ final class SettlementReport {
     private byte[] formatRows(
             List<MovementReader.Item> items,
             Map<MovementReader.Position, PaymentEvent> causes,
-            MerchantNotes.Texts texts) {
+            MerchantNotes.Texts texts,
+            Map<Hash, PayoutNotes.Transfer> payouts) {
         List<List<Object>> rows = new ArrayList<>();
         if (!hasStarted) {
             balance = reader.getStartBalance();
@@ -128,7 +139,12 @@ final class SettlementReport {
             rows.add(createBalanceRow("closing_balance", toHeight));
         }
         for (MovementReader.Item item : items) {
-            rows.add(createMovementRow(item.position().height(), item.movement(), causes.get(item.position()), texts));
+            rows.add(createMovementRow(
+                    item.position().height(),
+                    item.movement(),
+                    causes.get(item.position()),
+                    texts,
+                    payouts.get(item.movement().reference())));
             balance -= item.movement().getSignedAmount();
         }
         if (items.isEmpty()) {
@@ -142,12 +158,20 @@ final class SettlementReport {
     }
 
     private List<Object> createBalanceRow(String type, long height) {
-        return List.of(type, height, formatBatchTime(parameters, height), 0, balance, "", "", "", "", "", "");
+        List<Object> row = new ArrayList<>(List.of(type, height, formatBatchTime(parameters, height), 0, balance));
+        row.addAll(Collections.nCopies(HEADER.size() - row.size(), ""));
+        return row;
     }
 
     private List<Object> createMovementRow(
-            long height, AccountMovement movement, @Nullable PaymentEvent cause, MerchantNotes.Texts texts) {
+            long height,
+            AccountMovement movement,
+            @Nullable PaymentEvent cause,
+            MerchantNotes.Texts texts,
+            PayoutNotes.@Nullable Transfer payout) {
         Spend spend = cause == null ? movement.spend() : cause.spend();
+        // Only the payment's own row has the tip, so that the column can be summed.
+        Long tipAmount = spend == null || cause != null ? null : texts.findTipAmount(spend);
         return List.of(
                 movement.kind().name().toLowerCase(Locale.ROOT),
                 height,
@@ -157,12 +181,11 @@ final class SettlementReport {
                 movement.reference().toString(),
                 spend == null ? "" : spend.paymentId().toString(),
                 spend == null ? "" : PaymentView.formatId(spend),
-                spend == null ? "" : escapeText(texts.findOrderReference(spend)),
+                spend == null ? "" : CsvText.escapeText(texts.findOrderReference(spend)),
                 cause == null ? "" : cause.kind() == PaymentEvent.Kind.REFUNDED ? "refund" : "reversal",
-                cause == null ? "" : escapeText(texts.findRefundId(cause)));
-    }
-
-    private static String escapeText(@Nullable String text) {
-        return text == null ? "" : FORMULA_START.matcher(text).lookingAt() ? "'" + text : text;
+                cause == null ? "" : CsvText.escapeText(texts.findRefundId(cause)),
+                tipAmount == null ? "" : tipAmount,
+                payout == null ? "" : payout.recipient(),
+                payout == null ? "" : CsvText.escapeText(payout.payoutId()));
     }
 }

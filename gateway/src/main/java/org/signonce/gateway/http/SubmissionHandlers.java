@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.lane.PaymentForwarder;
 import org.signonce.gateway.payment.PaymentListener;
 import org.signonce.gateway.payment.PaymentOrigin;
@@ -29,6 +30,7 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -41,11 +43,11 @@ final class SubmissionHandlers {
     private static final List<String> FIELDS =
             List.of("payment", "payment_id", "amount", "timeout_millis", "extra_votes");
     private static final List<String> SINGLE_FIELDS = Stream.concat(
-                    FIELDS.stream(), Stream.of(MerchantNotes.ORDER_REFERENCE))
+                    FIELDS.stream(), Stream.of(MerchantNotes.ORDER_REFERENCE, MerchantNotes.TIP_AMOUNT))
             .toList();
 
-    /** How long an acceptance waits for the ledger to store its order reference. */
-    private static final Duration REFERENCE_TIMEOUT = Duration.ofSeconds(1);
+    /** How long an acceptance waits for the ledger to store its order reference and its tip. */
+    private static final Duration NOTE_TIMEOUT = Duration.ofSeconds(1);
 
     private final NetworkId networkId;
     private final PaymentForwarder payments;
@@ -111,13 +113,16 @@ final class SubmissionHandlers {
         PaymentRequest payment = parseSubmission(request.credential(), fields, spendCheck);
         String reference =
                 fields.hasField(MerchantNotes.ORDER_REFERENCE) ? fields.getText(MerchantNotes.ORDER_REFERENCE) : null;
+        Long tipAmount = fields.hasField(MerchantNotes.TIP_AMOUNT)
+                ? fields.getInteger(MerchantNotes.TIP_AMOUNT, 0, payment.expectedAmount())
+                : null;
         return exchange -> submitPayment(exchange, followedPercent, payment, result -> {
             switch (result) {
                 case SubmissionResult.Accepted(PaymentView view) -> {
-                    if (reference == null) {
+                    if (reference == null && tipAmount == null) {
                         exchange.sendJson(view);
                     } else {
-                        storeReference(exchange, payment, reference);
+                        storeNotes(exchange, payment, reference, tipAmount);
                     }
                 }
                 case SubmissionResult.Failed(ApiError error) -> exchange.sendError(error);
@@ -125,24 +130,44 @@ final class SubmissionHandlers {
         });
     }
 
-    /** Sends the acceptance within half of the payment's timeout, and with {@code reference} only if the ledger has stored it. */
-    private void storeReference(Exchange exchange, PaymentRequest payment, String reference) {
+    /** Sends the acceptance within half of the payment's timeout, with those of the two notes that the ledger has stored. */
+    private void storeNotes(
+            Exchange exchange, PaymentRequest payment, @Nullable String reference, @Nullable Long tipAmount) {
         Spend spend = payment.payment().spend();
-        var isStored = new CompletableFuture<Boolean>();
-        var _ = isStored.thenAccept(
-                stored -> exchange.sendJson(PaymentView.ofAccepted(spend, stored ? reference : null)));
+        PublicKey merchant = spend.payee().key();
+        CompletableFuture<Boolean> hasReference = storeNote(
+                reference == null
+                        ? null
+                        : new Operation.AddNote(
+                                merchant, MerchantNotes.createTapSubject(spend.paymentId()), reference));
+        CompletableFuture<Boolean> hasTip = storeNote(
+                tipAmount == null
+                        ? null
+                        : MerchantNotes.createTipNote(merchant, spend.paymentId(), spend.amount(), tipAmount));
         long remainingNanos =
                 exchange.getArrivalNanos() + payment.timeoutMillis() * 500_000L - environment.getMonotonicNanos();
-        Cancellable timer = environment.schedule(
-                Duration.ofNanos(Math.clamp(remainingNanos, 0, REFERENCE_TIMEOUT.toNanos())),
-                () -> isStored.complete(false));
-        var note = new Operation.AddNote(
-                spend.payee().key(), MerchantNotes.createTapSubject(spend.paymentId()), reference);
-        settlements.addNote(note, result -> {
+        Cancellable timer =
+                environment.schedule(Duration.ofNanos(Math.clamp(remainingNanos, 0, NOTE_TIMEOUT.toNanos())), () -> {
+                    hasReference.complete(false);
+                    hasTip.complete(false);
+                });
+        var _ = hasReference.thenAcceptBoth(hasTip, (isReferenceStored, isTipStored) -> {
             timer.cancel();
-            isStored.complete(result instanceof CallResult.Success<Decision>(Decision decision)
-                    && !decision.outcome().isRefusal());
+            exchange.sendJson(PaymentView.ofAccepted(
+                    spend, isReferenceStored ? reference : null, isTipStored ? tipAmount : null));
         });
+    }
+
+    private CompletableFuture<Boolean> storeNote(Operation.@Nullable AddNote note) {
+        if (note == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        var isStored = new CompletableFuture<Boolean>();
+        settlements.addNote(
+                note,
+                result -> isStored.complete(result instanceof CallResult.Success<Decision>(Decision decision)
+                        && !decision.outcome().isRefusal()));
+        return isStored;
     }
 
     /** An invalid item fails alone, because its bytes come from a wallet that the merchant does not control. */
@@ -227,7 +252,7 @@ final class SubmissionHandlers {
 
     private static SubmissionResult translateOutcome(Spend spend, PaymentOutcome outcome) {
         return switch (outcome.status()) {
-            case ACCEPTED -> new SubmissionResult.Accepted(PaymentView.ofAccepted(spend, null));
+            case ACCEPTED -> new SubmissionResult.Accepted(PaymentView.ofAccepted(spend, null, null));
             case REFUSED -> new SubmissionResult.Failed(ApiError.ofRefusal(Objects.requireNonNull(outcome.refusal())));
             case TIMED_OUT -> new SubmissionResult.Failed(ApiError.TIMED_OUT);
             case PENDING, IN_PROGRESS -> new SubmissionResult.Failed(ApiError.ofPending(outcome.reason()));

@@ -194,6 +194,9 @@ public final class PaymentService {
         }
         int extraVotes = getExtraVotes(request);
         GatewayCredential credential = request.credential();
+        if (credential != null && merchants.exceedsMaxAmount(spend)) {
+            return Validation.ofRefusal(RefusalCode.AMOUNT_LIMIT_EXCEEDED);
+        }
         // A transfer cannot be reversed, so a refusal for a floor would strand the coins of one that already has votes.
         Validation committee = credential == null
                 ? receiver.checkMembers(spend, extraVotes)

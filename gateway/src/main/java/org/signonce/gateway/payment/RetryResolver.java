@@ -42,6 +42,7 @@ public final class RetryResolver {
             RefusalCode.CONFLICT,
             RefusalCode.LOCK_EXPIRED,
             RefusalCode.INSUFFICIENT_VOTES,
+            RefusalCode.AMOUNT_LIMIT_EXCEEDED,
             RefusalCode.REVERSAL_KEY_UNREGISTERED);
 
     private final Environment environment;

@@ -2,6 +2,7 @@ package org.signonce.gateway.registry;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.registry.GroupState.MerchantRecord;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -41,6 +43,7 @@ public final class MerchantRegistry {
     private final Supplier<PublicKey> reversalKey;
     private final MerchantListPoller listPoller;
     private final Map<PublicKey, Merchant> merchantsByKey = new LinkedHashMap<>();
+    private final Map<PublicKey, Long> maxAmountsByMerchant = new HashMap<>();
     private final ArrayDeque<Merchant> unsentLookups = new ArrayDeque<>();
     private Runnable changeListener = () -> {};
     private boolean isNotificationScheduled;
@@ -135,6 +138,16 @@ public final class MerchantRegistry {
     /** Asks the ledger about an authenticated merchant for which it refused this acquirer's key. */
     public void refreshRegistration(PublicKey merchant) {
         queueLookup(merchantsByKey.computeIfAbsent(merchant, Merchant::new));
+    }
+
+    /** Returns whether {@code spend} is larger than the acquirer allows for its payee. */
+    public boolean exceedsMaxAmount(Spend spend) {
+        Long maxAmount = maxAmountsByMerchant.get(spend.payee().key());
+        return maxAmount != null && spend.amount() > maxAmount;
+    }
+
+    void setMaxAmount(PublicKey merchant, long maxAmount) {
+        maxAmountsByMerchant.put(merchant, maxAmount);
     }
 
     public int countRegisteredMerchants() {

@@ -166,14 +166,22 @@ public final class SettlementService {
 
     /** Signs {@code note} off the event loop, and passes the ledger's decision to {@code callback}. */
     public void addNote(Operation.AddNote note, Consumer<CallResult<Decision>> callback) {
-        if (!openRequests.tryAcquire(note.account(), MAX_OPEN_REQUESTS)) {
+        addNotes(List.of(note), result -> callback.accept(result.map(List::getFirst)));
+    }
+
+    /** Like {@link #addNote}, for at least one note of one account. */
+    public void addNotes(List<Operation.AddNote> notes, Consumer<CallResult<List<Decision>>> callback) {
+        PublicKey account = notes.getFirst().account();
+        if (!openRequests.tryAcquire(account, MAX_OPEN_REQUESTS)) {
             callback.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, RefusalCode.OVERLOADED.getDescription()));
             return;
         }
         environment.offload(
-                () -> SignedOperation.sign(networkId, note, 0, reversalKey.get()),
-                signed -> ledger.submitOperation(signed, result -> {
-                    openRequests.release(note.account());
+                () -> notes.stream()
+                        .map(note -> SignedOperation.sign(networkId, note, 0, reversalKey.get()))
+                        .toList(),
+                signed -> ledger.submitOperations(signed, result -> {
+                    openRequests.release(account);
                     callback.accept(result);
                 }));
     }

@@ -46,7 +46,7 @@ class HttpConnectionTest {
             .build();
     private final CompletableFuture<HttpConnection> connection = new CompletableFuture<>();
     private final AtomicLong clockOffsetMillis = new AtomicLong();
-    private EventLoop ioThread;
+    private volatile EventLoop ioThread;
     private Socket socket;
     private BufferedReader reader;
 
@@ -78,12 +78,12 @@ class HttpConnectionTest {
                 .getInboundConnections()
                 .bindServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), channel -> {
                     var accepted = new HttpConnection(shiftedEnvironment, server, channel, -1);
+                    ioThread = channel.eventLoop();
                     connection.complete(accepted);
                     channel.pipeline().addLast(new HttpServerCodec(), accepted);
                 })
                 .syncUninterruptibly()
                 .channel();
-        ioThread = listener.eventLoop();
         socket = new Socket();
         socket.connect(listener.localAddress());
         reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));

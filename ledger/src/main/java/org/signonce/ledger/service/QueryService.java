@@ -19,6 +19,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.api.ledger.AcquirerFeedMethods;
 import org.signonce.protocol.api.ledger.CoinUse;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -163,6 +164,9 @@ public final class QueryService {
         serveAsync(LedgerMethods.FIND_MORE_PAYMENTS, payments::findMorePayments);
         serveAsync(LedgerMethods.FIND_GATEWAY_SPENDS, payments::findGatewaySpends);
         serveAsync(LedgerMethods.READ_PAYMENT_FEED, payments::readFeed);
+        var acquirerFeed = new AcquirerFeedQueries(partition, scheduler);
+        serveAsync(AcquirerFeedMethods.READ_ACQUIRER_FEED, acquirerFeed::readFeed);
+        serveAsync(AcquirerFeedMethods.GET_MANY_NOTES, acquirerFeed::findNotes);
         serveAsync(LedgerMethods.READ_TRANSFERS, payments::readTransfers);
         serveAsync(
                 LedgerMethods.READ_FUNDINGS,

@@ -18,6 +18,8 @@ import org.signonce.protocol.access.AccessRule.Audience;
 import org.signonce.protocol.access.AccessRule.Kind;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.ledger.AcquirerFeedMethods;
+import org.signonce.protocol.api.ledger.AcquirerFeedQuery;
 import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.FundsQuery;
@@ -86,6 +88,11 @@ public final class AccessTable {
                     && (principal.holdsKey(query.payee()) || principal.isAcquirerOf(query.payee())));
     private static final Audience<VoidedSpendQuery> REVERSAL_KEY_HOLDER =
             new Audience<>("its acquirer", (principal, query) -> principal.holdsKey(query.reversalKey()));
+    private static final Audience<AcquirerFeedQuery> FEED_ACQUIRER = new Audience<>(
+            "its acquirer", (principal, query) -> principal.holdsKey(query.reversalKey()) && principal.isAcquirer());
+    private static final Audience<List<NoteQuery>> NOTES_ACQUIRER = new Audience<>(
+            "its acquirer",
+            (principal, queries) -> queries.stream().allMatch(query -> principal.isAcquirerOf(query.account())));
     private static final Audience<List<LockReference>> LOCK_OPERATOR =
             new Audience<>("its operator", AccessTable::servesLocks);
     private static final Audience<List<Spend>> SPEND_PARTY = new Audience<>(
@@ -170,6 +177,8 @@ public final class AccessTable {
                                     AUDITOR)),
                     restrictToAccount(LedgerMethods.READ_PAYMENT_FEED, PaymentFeedQuery::payee),
                     restrictToAccount(LedgerMethods.GET_NOTES, NoteQuery::account),
+                    restrict(AcquirerFeedMethods.READ_ACQUIRER_FEED, List.of(FEED_ACQUIRER, AUDITOR)),
+                    restrict(AcquirerFeedMethods.GET_MANY_NOTES, List.of(NOTES_ACQUIRER, AUDITOR)),
                     restrictToAccount(LedgerMethods.GET_CLAIM_TOTALS, account -> account),
                     restrict(LedgerMethods.PROVE_REVERSALS, List.of(SPEND_PARTY, ACQUIRER, AUDITOR)),
                     restrictToHolder(LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, ReversalKeyQuery::reversalKey),

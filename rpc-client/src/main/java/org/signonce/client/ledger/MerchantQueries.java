@@ -4,12 +4,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.AcquirerFeedMethods;
+import org.signonce.protocol.api.ledger.AcquirerFeedQuery;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -128,6 +132,28 @@ public final class MerchantQueries {
                 .start(environment, _ -> accountPartition);
     }
 
+    /** Returns an encoded page from each partition that {@code queries} names, in the order of that map. */
+    public void readAcquirerFeed(
+            SequencedMap<Integer, AcquirerFeedQuery> queries, Consumer<CallResult<List<byte[]>>> callback) {
+        callPartitions(
+                List.copyOf(queries.keySet()),
+                AcquirerFeedMethods.READ_ACQUIRER_FEED,
+                partition -> Objects.requireNonNull(queries.get(partition)),
+                callback);
+    }
+
+    /** Returns the answer to each of any number of {@code queries}, about merchants of one acquirer. */
+    public void getManyNotes(List<NoteQuery> queries, Consumer<CallResult<List<List<String>>>> callback) {
+        new PartitionedCall<NoteQuery, List<String>>(
+                        queries,
+                        query -> query.subjects().size(),
+                        AcquirerFeedMethods.MAX_SUBJECTS - NoteQuery.MAX_SUBJECTS,
+                        (partition, chunk, onAnswered) ->
+                                caller.call(partition, AcquirerFeedMethods.GET_MANY_NOTES, chunk, onAnswered),
+                        callback)
+                .start(environment, query -> routing.getAccountPartition(query.account()));
+    }
+
     public void getBonds(List<PublicKey> operators, Consumer<CallResult<List<BondStatus>>> callback) {
         new PartitionedCall<PublicKey, BondStatus>(
                         operators,
@@ -145,8 +171,16 @@ public final class MerchantQueries {
     /** Passes the answers to {@code callback} in partition order. */
     <Q, R> void callAllPartitions(
             Method<Q, R> method, IntFunction<Q> requests, Consumer<CallResult<List<R>>> callback) {
+        callPartitions(IntStream.range(0, routing.getPartitionCount()).boxed().toList(), method, requests, callback);
+    }
+
+    private <Q, R> void callPartitions(
+            List<Integer> partitions,
+            Method<Q, R> method,
+            IntFunction<Q> requests,
+            Consumer<CallResult<List<R>>> callback) {
         new PartitionedCall<Integer, R>(
-                        IntStream.range(0, routing.getPartitionCount()).boxed().toList(),
+                        partitions,
                         _ -> 1,
                         1,
                         (partition, _, onAnswered) -> caller.call(

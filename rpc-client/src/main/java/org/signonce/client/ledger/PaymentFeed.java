@@ -17,7 +17,7 @@ public record PaymentFeed(List<Item> items, List<PaymentEvent.Position> next, bo
     public record Item(int partition, PaymentEvent event) {}
 
     /** Merges one page of each partition into at most {@code limit} events up to batch {@code maxHeight}. */
-    static PaymentFeed mergePages(List<PaymentFeedPage> pages, long maxHeight, int limit) {
+    public static PaymentFeed mergePages(List<PaymentFeedPage> pages, long maxHeight, int limit) {
         // A partition with further events holds back the later batches of the others.
         long unreadHeight = pages.stream()
                 .filter(PaymentFeedPage::hasMore)

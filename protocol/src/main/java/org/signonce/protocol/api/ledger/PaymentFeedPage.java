@@ -17,8 +17,12 @@ public record PaymentFeedPage(List<PaymentEvent> events, PaymentEvent.Position n
     }
 
     public static PaymentFeedPage readFrom(ByteReader reader) {
+        return readFrom(reader, PaymentFeedQuery.MAX_LIMIT);
+    }
+
+    static PaymentFeedPage readFrom(ByteReader reader, int maxEventCount) {
         return new PaymentFeedPage(
-                reader.readList("event count", PaymentFeedQuery.MAX_LIMIT, PaymentEvent::readFrom),
+                reader.readList("event count", maxEventCount, PaymentEvent::readFrom),
                 PaymentEvent.Position.readFrom(reader),
                 reader.readBoolean());
     }

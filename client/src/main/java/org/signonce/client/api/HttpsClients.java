@@ -1,4 +1,4 @@
-package org.signonce.cli.merchant;
+package org.signonce.client.api;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -29,7 +29,7 @@ import org.apache.hc.core5.http.io.SocketConfig;
 import org.apache.hc.core5.util.Timeout;
 import org.signonce.runtime.config.ConfigException;
 
-/** Creates the commands' HTTP client. Unlike the JDK's, it tries every address of a name, and times out within a body. */
+/** Creates the HTTP client of {@link ApiClient}. Unlike the JDK's, it tries every address of a name, and times out within a body. */
 final class HttpsClients {
     private static final Timeout CONNECT_TIMEOUT_PER_ADDRESS = Timeout.ofSeconds(3);
     private static final Timeout HANDSHAKE_TIMEOUT = Timeout.ofSeconds(5);

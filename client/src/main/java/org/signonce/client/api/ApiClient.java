@@ -1,7 +1,15 @@
-package org.signonce.cli.merchant;
+package org.signonce.client.api;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -30,16 +38,17 @@ import org.apache.hc.core5.http.io.entity.StringEntity;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
-import org.signonce.cli.common.CommandException;
-import org.signonce.cli.common.ExitCode;
-import org.signonce.cli.common.Output;
-import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
 
-/** Calls the HTTP API, and tries the gateways in turn while they are unavailable. Every request may be repeated. */
-final class ApiClient implements AutoCloseable {
+/**
+ * Calls the HTTP API, and tries the gateways in turn while they are unavailable. Every request may be repeated.
+ * Methods block, retry for 30 s and then throw {@link ApiCallException}. Not thread-safe.
+ */
+public final class ApiClient implements AutoCloseable {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RESPONSE_TIMEOUT = RETRY_TIMEOUT.dividedBy(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -48,9 +57,21 @@ final class ApiClient implements AutoCloseable {
 
     private static final int HTTP_PORT_OFFSET = 2;
 
+    /** A later release may add fields. The gateway has checked each key's curve point, which would cost more than all the rest. */
+    private static final ObjectMapper RESPONSE_MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .addModule(new SimpleModule().addDeserializer(PublicKey.class, new JsonDeserializer<>() {
+                @Override
+                public PublicKey deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+                    return new PublicKey(Hash.fromHex(parser.getText()));
+                }
+            }))
+            .build();
+
     private final List<URI> urls;
     private final CloseableHttpClient client;
-    private final GatewayCredential credential;
+    private final String apiKey;
     private final Consumer<String> onProgress;
     private final Duration responseTimeout;
     private int urlIndex;
@@ -71,26 +92,31 @@ final class ApiClient implements AutoCloseable {
     ApiClient(
             List<URI> urls,
             CloseableHttpClient client,
-            GatewayCredential credential,
+            String apiKey,
             Consumer<String> onProgress,
             Duration responseTimeout) {
         this.urls = urls;
         this.client = client;
-        this.credential = credential;
+        this.apiKey = apiKey;
         this.onProgress = onProgress;
         this.responseTimeout = responseTimeout;
+    }
+
+    /** Calls the gateways of the network's only acquirer. */
+    public static ApiClient open(NetworkDirectory network, String apiKey) throws IOException {
+        return open(network, null, List.of(), apiKey, _ -> {});
     }
 
     /**
      * Without {@code urls}, it calls the gateways of {@code acquirer}, or of the only one. A given URL may be that of a
      * proxy, so the JVM's trust store then counts besides the acquirer's CA.
      */
-    static ApiClient open(
+    public static ApiClient open(
             NetworkDirectory network,
             @Nullable String acquirer,
             List<URI> urls,
-            GatewayCredential credential,
-            Output output)
+            String apiKey,
+            Consumer<String> onProgress)
             throws IOException {
         urls.forEach(ApiClient::requireBaseUrl);
         List<String> acquirers = acquirer == null && !urls.isEmpty()
@@ -108,18 +134,23 @@ final class ApiClient implements AutoCloseable {
         return new ApiClient(
                 urls.isEmpty() ? gatewayUrls : urls,
                 HttpsClients.createClient(caCertificates, !urls.isEmpty(), SystemDefaultDnsResolver.INSTANCE),
-                credential,
-                output::printProgress,
+                apiKey,
+                onProgress,
                 RESPONSE_TIMEOUT);
     }
 
-    static String encodeComponent(String text) {
+    public static String encodeComponent(String text) {
         return URLEncoder.encode(text, StandardCharsets.UTF_8);
     }
 
+    /** Returns the text that appends a query parameter, which is empty for a null {@code value}. */
+    public static String formatParameter(String name, @Nullable Object value) {
+        return value == null ? "" : "&" + name + "=" + encodeComponent(value.toString());
+    }
+
     /** Sends a GET if {@code body} is null, and otherwise a POST. */
-    JsonNode fetchJson(String path, @Nullable Object body) throws InterruptedException {
-        return sendRequest(path, body, responseTimeout, input -> {
+    public JsonNode fetchJson(String path, @Nullable Object body) throws InterruptedException {
+        return sendRequest(selectMethod(body), path, body, responseTimeout, input -> {
             JsonNode json = readJson(input);
             if (!json.isObject()) {
                 throw new IOException("the response is incomplete, or no JSON object");
@@ -128,8 +159,20 @@ final class ApiClient implements AutoCloseable {
         });
     }
 
-    InputStream openResponse(String path, @Nullable Object body) throws InterruptedException {
-        return sendRequest(path, body, DOWNLOAD_IDLE_TIMEOUT, input -> input);
+    public InputStream openResponse(String path, @Nullable Object body) throws InterruptedException {
+        return sendRequest(selectMethod(body), path, body, DOWNLOAD_IDLE_TIMEOUT, input -> input);
+    }
+
+    <T> T fetchValue(String method, String path, @Nullable Object body, Class<T> type) throws InterruptedException {
+        return sendRequest(method, path, body, responseTimeout, input -> {
+            try (input) {
+                return RESPONSE_MAPPER.readValue(input.readAllBytes(), type);
+            }
+        });
+    }
+
+    private static String selectMethod(@Nullable Object body) {
+        return body == null ? "GET" : "POST";
     }
 
     @Override
@@ -144,7 +187,7 @@ final class ApiClient implements AutoCloseable {
                 || url.getRawQuery() != null
                 || url.getRawFragment() != null) {
             throw new IllegalArgumentException(
-                    "--url must start with https://, and have the form https://HOST[:PORT][/PATH], got " + url);
+                    "a URL must start with https://, and have the form https://HOST[:PORT][/PATH], got " + url);
         }
     }
 
@@ -157,7 +200,8 @@ final class ApiClient implements AutoCloseable {
         }
     }
 
-    private <T> T sendRequest(String path, @Nullable Object body, Duration idleTimeout, BodyReader<T> reader)
+    private <T> T sendRequest(
+            String method, String path, @Nullable Object body, Duration idleTimeout, BodyReader<T> reader)
             throws InterruptedException {
         long startNanos = System.nanoTime();
         Map<URI, String> failuresByUrl = new LinkedHashMap<>();
@@ -166,7 +210,7 @@ final class ApiClient implements AutoCloseable {
             URI url = urls.get(urlIndex);
             boolean hasUntriedUrl = attempt + 1 < urls.size();
             try {
-                return reader.readBody(openBody(createRequest(url, path, body, idleTimeout), hasUntriedUrl));
+                return reader.readBody(openBody(createRequest(method, url, path, body, idleTimeout), hasUntriedUrl));
             } catch (IOException exception) {
                 String certificateDefect = findCertificateDefect(exception);
                 if (certificateDefect != null || exception instanceof InvalidUrlException) {
@@ -177,11 +221,14 @@ final class ApiClient implements AutoCloseable {
             }
             String failures = String.join("; ", failuresByUrl.values());
             if (invalidUrls.containsAll(urls)) {
-                throw new CommandException(ExitCode.USAGE, "invalid_url", failures);
+                throw new ApiCallException(ApiCallException.Kind.INVALID, "invalid_url", failures, null);
             }
             if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
-                throw new CommandException(
-                        ExitCode.UNAVAILABLE, "unavailable", failures + "; it is safe to repeat this command");
+                throw new ApiCallException(
+                        ApiCallException.Kind.RETRYABLE,
+                        "unavailable",
+                        failures + "; it is safe to repeat the request",
+                        null);
             }
             if (attempt == 0) {
                 onProgress.accept("Retrying for up to %d s: %s".formatted(RETRY_TIMEOUT.toSeconds(), failures));
@@ -191,14 +238,14 @@ final class ApiClient implements AutoCloseable {
         }
     }
 
-    private HttpUriRequestBase createRequest(URI url, String path, @Nullable Object body, Duration idleTimeout) {
-        var request = new HttpUriRequestBase(
-                body == null ? "GET" : "POST", URI.create(url.toString().replaceFirst("/+$", "") + path));
+    private HttpUriRequestBase createRequest(
+            String method, URI url, String path, @Nullable Object body, Duration idleTimeout) {
+        var request = new HttpUriRequestBase(method, URI.create(url.toString().replaceFirst("/+$", "") + path));
         request.setConfig(RequestConfig.custom()
                 .setResponseTimeout(Timeout.of(idleTimeout))
                 .setAuthenticationEnabled(false)
                 .build());
-        request.setHeader("Authorization", "Bearer " + credential.toApiKey());
+        request.setHeader("Authorization", "Bearer " + apiKey);
         if (body != null) {
             request.setEntity(new StringEntity(Json.format(body), ContentType.APPLICATION_JSON));
         }
@@ -228,7 +275,7 @@ final class ApiClient implements AutoCloseable {
                     "HTTP status %d for %s, which is no answer of a gateway".formatted(status, request.getPath());
             throw status >= 500 || status == 408 || status == 429
                     ? new IOException(message)
-                    : new InvalidUrlException(message + "; check --url and the proxy");
+                    : new InvalidUrlException(message + "; check the URL and the proxy");
         }
         String code = error.path("code").asText();
         String message = error.path("message").asText("HTTP status " + status);
@@ -236,9 +283,12 @@ final class ApiClient implements AutoCloseable {
         if (status >= 500 || (hasUntriedUrl && code.equals("reversal_key_unregistered"))) {
             throw new IOException(message);
         }
-        int finalExitCode = status == 400 ? ExitCode.USAGE : ExitCode.REFUSED;
-        throw new CommandException(
-                error.path("retryable").asBoolean() ? ExitCode.UNAVAILABLE : finalExitCode, code, message);
+        ApiCallException.Kind finalKind = status == 400 ? ApiCallException.Kind.INVALID : ApiCallException.Kind.REFUSED;
+        throw new ApiCallException(
+                error.path("retryable").asBoolean() ? ApiCallException.Kind.RETRYABLE : finalKind,
+                code,
+                message,
+                error.path("param").textValue());
     }
 
     /** The library has one timeout for the head and the body, and a download needs a longer one than its head. */
@@ -261,7 +311,7 @@ final class ApiClient implements AutoCloseable {
     private static @Nullable String findCertificateDefect(IOException exception) {
         for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
             if (cause instanceof CertificateException) {
-                return "the server's certificate is not accepted (%s). It must name the URL's host, and come from the acquirer's CA or, with --url, from the JVM's trust store, which -Djavax.net.ssl.trustStore=FILE in SIGNONCE_JAVA_OPTS selects"
+                return "the server's certificate is not accepted (%s). It must name the URL's host, and come from the acquirer's CA or, for a URL that you name, from the JVM's trust store, which -Djavax.net.ssl.trustStore=FILE selects (for a command, in SIGNONCE_JAVA_OPTS)"
                         .formatted(cause.getMessage());
             }
         }

@@ -1,4 +1,4 @@
-package org.signonce.cli.merchant;
+package org.signonce.client.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,8 +30,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.signonce.cli.common.CommandException;
-import org.signonce.cli.common.ExitCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
@@ -127,8 +125,8 @@ class ApiClientTest {
             assertThatThrownBy(() -> client.fetchJson("/v1/committees", null))
                     .hasMessageContainingAll(expectedTexts)
                     .isInstanceOfSatisfying(
-                            CommandException.class,
-                            failure -> assertThat(failure.getExitCode()).isEqualTo(ExitCode.USAGE));
+                            ApiCallException.class,
+                            failure -> assertThat(failure.getKind()).isEqualTo(ApiCallException.Kind.INVALID));
         }
     }
 
@@ -167,7 +165,8 @@ class ApiClientTest {
                         .toList(),
                 HttpsClients.createClient(List.of(authority.getCertificatePem()), usesTrustStore, resolver),
                 new GatewayCredential(
-                        SigningKey.generate(new SplittableRandom(1)).getPublicKey(), 1, Hash.ZERO),
+                                SigningKey.generate(new SplittableRandom(1)).getPublicKey(), 1, Hash.ZERO)
+                        .toApiKey(),
                 _ -> {},
                 Duration.ofSeconds(3));
     }

@@ -1,4 +1,4 @@
-package org.signonce.cli.merchant;
+package org.signonce.client.api;
 
 import java.net.InetAddress;
 import java.net.UnknownHostException;

@@ -1,0 +1,203 @@
+package org.signonce.gateway.registry;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.signonce.gateway.table.TableEntry;
+import org.signonce.gateway.table.VersionedTable;
+import org.signonce.protocol.api.gateway.CredentialScope;
+import org.signonce.protocol.api.gateway.TokenAuthority;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+
+/**
+ * The merchants and terminals that the acquirer manages through its API, as entries of the replicated table. Each field is an
+ * entry of its own, so a change of one field never undoes a concurrent change of another. Used on the event loop.
+ *
+ * <p>Every entry takes effect as soon as it is merged, so a payment reads only the {@link TokenAuthority} and the {@link
+ * MerchantRegistry}.
+ */
+public final class AcquirerRegistry {
+    /** The prefixes of the table's keys. {@link #formatHolder} gives the rest of the first six. */
+    private static final String MERCHANT = "merchant/";
+
+    private static final String TERMINAL = "terminal/";
+    private static final String NAME = "name/";
+    private static final String MAX_AMOUNT = "max-amount/";
+    private static final String REVOKED = "revoked/";
+    /** The entry's revision is the number of revoked keys, so a merge keeps the higher one. */
+    private static final String KEY_VERSION = "key-version/";
+
+    private static final String REVOKED_ACQUIRER_KEY = "revoked-acquirer-key/";
+    private static final String REQUEST = "request/";
+
+    /**
+     * A change of a merchant or a terminal, which also creates it. A null field stays as it is.
+     *
+     * @param maxAmount empty removes the limit
+     */
+    public record Change(
+            CredentialScope holder,
+            @Nullable String reference,
+            @Nullable String name,
+            @Nullable OptionalLong maxAmount,
+            @Nullable Boolean isRevoked,
+            boolean replacesKey) {}
+
+    /** The state of a merchant or a terminal. An unset text is empty. */
+    public record Holder(
+            CredentialScope scope,
+            String reference,
+            String name,
+            @Nullable Long maxAmount,
+            boolean isRevoked,
+            long keyVersion) {}
+
+    private final VersionedTable table;
+    private final TokenAuthority tokens;
+    private final MerchantRegistry merchants;
+    private final Consumer<List<CredentialScope>> revocationListener;
+
+    /** {@code revocationListener} must add its argument to the list of {@code tokens} before it returns. */
+    public AcquirerRegistry(
+            VersionedTable table,
+            TokenAuthority tokens,
+            MerchantRegistry merchants,
+            Consumer<List<CredentialScope>> revocationListener) {
+        this.table = table;
+        this.tokens = tokens;
+        this.merchants = merchants;
+        this.revocationListener = revocationListener;
+        table.addListener(this::enforceEntries);
+    }
+
+    public boolean containsHolder(CredentialScope holder) {
+        return table.findValue(getHolderKey(holder)) != null;
+    }
+
+    public Holder getHolder(CredentialScope holder) {
+        String suffix = formatHolder(holder);
+        String maxAmount = getText(MAX_AMOUNT + suffix);
+        return new Holder(
+                holder,
+                getText(getHolderKey(holder)),
+                getText(NAME + suffix),
+                maxAmount.isEmpty() ? null : Long.valueOf(maxAmount),
+                Boolean.parseBoolean(getText(REVOKED + suffix)),
+                tokens.getRevocationCount(holder));
+    }
+
+    /** Returns merchants in the order of their keys. {@code after} is empty, or the {@link #formatHolder} of a merchant. */
+    public List<Holder> listMerchants(String after, int limit) {
+        return listHolders(MERCHANT, "", after, limit);
+    }
+
+    /** Like {@link #listMerchants}, for the terminals of {@code merchant} or of all merchants. */
+    public List<Holder> listTerminals(@Nullable PublicKey merchant, String after, int limit) {
+        return listHolders(TERMINAL, merchant == null ? "" : merchant.toString(), after, limit);
+    }
+
+    /** Returns the digest of the request that has used {@code requestId}, or null. */
+    public @Nullable String findRequestDigest(String requestId) {
+        return table.findValue(REQUEST + requestId);
+    }
+
+    /** Applies {@code changes} of distinct holders together with the record of their request. */
+    public void applyChanges(String requestId, String requestDigest, List<Change> changes) {
+        Map<String, TableEntry> entries = new LinkedHashMap<>();
+        BiConsumer<String, String> setValue = (key, value) -> entries.put(key, table.createEntry(key, value));
+        setValue.accept(REQUEST + requestId, requestDigest);
+        for (Change change : changes) {
+            CredentialScope holder = change.holder();
+            String suffix = formatHolder(holder);
+            for (CredentialScope created : List.of(new CredentialScope(holder.merchant(), null), holder)) {
+                // Revision 0 loses against any reference that another gateway sets meanwhile.
+                entries.putIfAbsent(getHolderKey(created), new TableEntry(getHolderKey(created), 0, 0, ""));
+            }
+            if (change.reference() != null) {
+                setValue.accept(getHolderKey(holder), change.reference());
+            }
+            if (change.name() != null) {
+                setValue.accept(NAME + suffix, change.name());
+            }
+            OptionalLong maxAmount = change.maxAmount();
+            if (maxAmount != null) {
+                setValue.accept(MAX_AMOUNT + suffix, maxAmount.isPresent() ? Long.toString(maxAmount.getAsLong()) : "");
+            }
+            if (change.isRevoked() != null) {
+                setValue.accept(REVOKED + suffix, change.isRevoked().toString());
+            }
+            // A revoked holder's key stays invalid if the holder becomes active again.
+            if (change.replacesKey()
+                    || (Boolean.TRUE.equals(change.isRevoked())
+                            && !getHolder(holder).isRevoked())) {
+                String key = KEY_VERSION + suffix;
+                entries.put(key, new TableEntry(key, tokens.getRevocationCount(holder) + 1, 0, ""));
+            }
+        }
+        table.mergeEntries(entries.values());
+    }
+
+    public void revokeAcquirerKey(String name) {
+        table.mergeEntries(List.of(new TableEntry(REVOKED_ACQUIRER_KEY + name, 0, 0, "")));
+    }
+
+    /** Returns a text whose order is that of the merchants' keys, and then that of the terminal IDs. */
+    public static String formatHolder(CredentialScope holder) {
+        Long terminalId = holder.terminalId();
+        return holder.merchant() + (terminalId == null ? "" : HexFormat.of().toHexDigits(terminalId));
+    }
+
+    private static CredentialScope parseHolder(String text) {
+        int keyLength = 2 * Hash.BYTES;
+        return new CredentialScope(
+                new PublicKey(Hash.fromHex(text.substring(0, keyLength))),
+                text.length() == keyLength ? null : HexFormat.fromHexDigitsToLong(text, keyLength, text.length()));
+    }
+
+    /** Its value is a merchant's reference. */
+    private static String getHolderKey(CredentialScope holder) {
+        return (holder.terminalId() == null ? MERCHANT : TERMINAL) + formatHolder(holder);
+    }
+
+    private List<Holder> listHolders(String kind, String holderPrefix, String after, int limit) {
+        String start = after.startsWith(holderPrefix) ? after.substring(holderPrefix.length()) : "";
+        return table.listKeys(kind + holderPrefix, start, limit).stream()
+                .map(rest -> getHolder(parseHolder(holderPrefix + rest)))
+                .toList();
+    }
+
+    private String getText(String key) {
+        return Objects.requireNonNullElse(table.findValue(key), "");
+    }
+
+    private void enforceEntries(List<TableEntry> entries) {
+        List<CredentialScope> revocations = new ArrayList<>();
+        for (TableEntry entry : entries) {
+            int suffixStart = entry.key().indexOf('/') + 1;
+            String suffix = entry.key().substring(suffixStart);
+            switch (entry.key().substring(0, suffixStart)) {
+                case REVOKED -> tokens.setDisabled(parseHolder(suffix), Boolean.parseBoolean(entry.value()));
+                case KEY_VERSION ->
+                    revocations.addAll(Collections.nCopies(Math.toIntExact(entry.revision()), parseHolder(suffix)));
+                case MAX_AMOUNT ->
+                    merchants.setMaxAmount(
+                            parseHolder(suffix).merchant(),
+                            entry.value().isEmpty() ? Long.MAX_VALUE : Long.parseLong(entry.value()));
+                case REVOKED_ACQUIRER_KEY -> tokens.revokeAcquirerKey(suffix);
+                default -> {}
+            }
+        }
+        if (!revocations.isEmpty()) {
+            revocationListener.accept(revocations);
+        }
+    }
+}
