@@ -1,5 +1,7 @@
 package org.signonce.gateway;
 
+import java.util.Set;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -15,14 +17,17 @@ import java.util.ArrayList;
 import java.util.List;
 import javax.tools.ToolProvider;
 
-/** Defines the gateway's classes and their tests again, with some of the sources edited. */
+/** Defines the gateway's classes and their tests again, with some of their sources or the ledger's edited. */
 public final class SourceMutant extends ClassLoader {
-    private static final Path SOURCE_DIRECTORY = Path.of("src/main/java/org/signonce/gateway");
-
     private final Path outputDirectory;
+    private final Set<String> packagePrefixes = new HashSet<>(Set.of("org.signonce.gateway."));
 
-    /** {@code original} must occur once in {@code file}, which is relative to the gateway's package. */
-    public record Edit(String file, String original, String replacement) {}
+    /** {@code original} must occur once in {@code file}, which is relative to the package of {@code module}. */
+    public record Edit(String module, String file, String original, String replacement) {
+        public Edit(String file, String original, String replacement) {
+            this("gateway", file, original, replacement);
+        }
+    }
 
     public SourceMutant(Path outputDirectory, List<Edit> edits) throws IOException {
         super(SourceMutant.class.getClassLoader());
@@ -31,7 +36,9 @@ public final class SourceMutant extends ClassLoader {
                 List.of("-proc:none", "-cp", System.getProperty("java.class.path"), "-d", outputDirectory.toString()));
         for (Edit edit : edits) {
             Path copy = outputDirectory.resolve(Path.of(edit.file).getFileName());
-            String source = Files.readString(Files.exists(copy) ? copy : SOURCE_DIRECTORY.resolve(edit.file));
+            Path original = Path.of("..", edit.module, "src/main/java/org/signonce", edit.module, edit.file);
+            packagePrefixes.add("org.signonce." + edit.module + ".");
+            String source = Files.readString(Files.exists(copy) ? copy : original);
             assertThat(source).containsOnlyOnce(edit.original);
             Files.writeString(copy, source.replace(edit.original, edit.replacement));
             arguments.add(copy.toString());
@@ -60,7 +67,7 @@ public final class SourceMutant extends ClassLoader {
 
     @Override
     protected Class<?> loadClass(String name, boolean resolves) throws ClassNotFoundException {
-        if (!name.startsWith("org.signonce.gateway.")) {
+        if (packagePrefixes.stream().noneMatch(name::startsWith)) {
             return super.loadClass(name, resolves);
         }
         Class<?> loaded = findLoadedClass(name);
