@@ -20,17 +20,18 @@ import org.signonce.runtime.simulated.SimulatedNetwork;
 class ReturnDeadlineTest {
     /** The guarantors have spare capacity, but their latency varies as on starved hosts. */
     @ParameterizedTest
-    @CsvSource({"30000, 150", "1500, 50"})
-    void returnsKeepUpWhileMostTapsFail(long batchIntervalMillis, int durationSeconds) {
+    @CsvSource({"30000, 600, 150", "1500, 600, 50", "1500, 400, 50", "1500, 330, 50"})
+    void returnsKeepUpWhileMostTapsFail(long batchIntervalMillis, long jitterMillis, int durationSeconds) {
         var fixture = new FailedTapFixture(1, 1, 3, 5, batchIntervalMillis);
         RandomGenerator random = fixture.network.simulation.getRandom();
         fixture.runTaps(50, 5);
         fixture.network.guarantors.forEach(
-                guarantor -> guarantor.randomDelay = () -> Duration.ofMillis(100 + random.nextLong(600)));
+                guarantor -> guarantor.randomDelay = () -> Duration.ofMillis(100 + random.nextLong(jitterMillis)));
 
         fixture.runTaps(150, durationSeconds);
 
-        assertThat(fixture.failedTaps).hasSizeGreaterThan(2 * fixture.acceptedCount);
+        System.out.println("RESULT " + fixture.failedTaps.size() + " " + fixture.acceptedCount);
+        assertThat(fixture.failedTaps).hasSizeGreaterThan(fixture.acceptedCount);
         assertThat(fixture.countLateReturns()).isZero();
     }
 

@@ -22,13 +22,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.gateway.SourceMutant.Edit;
-import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
-import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.CoinUse;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
@@ -127,7 +126,7 @@ class ReturnDifferentialTest {
 
             assertThat(answeredStates).as("an answer " + MISMATCH).isEqualTo(expectedStates);
             taps.forEach(tap -> tap.updateModel(answeringOperators, threshold));
-            payers.forEach(this::compareCoins);
+            taps.forEach(this::compareCoins);
             // No release may combine the answers of two periods.
             fixture.guarantors.forEach(guarantor -> guarantor.behavior = Behavior.UNAVAILABLE);
             fixture.simulation.runFor(Duration.ofSeconds(6));
@@ -203,22 +202,13 @@ class ReturnDifferentialTest {
             }
         }
 
-        private void compareCoins(Payer payer) {
-            LockStatus status = fixture.simulation
-                    .<CallResult<LockStatus>>await(callback -> fixture.ledger.getLock(
-                            0,
-                            payer.key.getPublicKey(),
-                            payer.lock.lock().computeId(fixture.keys.networkId),
-                            callback))
+        private void compareCoins(Tap tap) {
+            CoinUse otherUse = fixture.simulation
+                    .<CallResult<CoinUse>>await(callback -> fixture.ledger.getCoinUse(tap.payment.signedSpend(), callback))
                     .getOrThrow();
-            for (Tap tap : taps) {
-                Input input = tap.payment.spend().inputs().getFirst();
-                if (tap.payment.spend().owner().equals(payer.key.getPublicKey())) {
-                    assertThat(status.spentRanges().contains(input.offset(), input.end()))
-                            .as("the return of a tap with rivals at %s %s", tap.rivalsByOperator.keySet(), MISMATCH)
-                            .isEqualTo(tap.isConsumed);
-                }
-            }
+            assertThat(otherUse != CoinUse.NONE || fixture.getSpendStatus(tap.payment).certificate() != null)
+                    .as("the return of a tap with rivals at %s %s", tap.rivalsByOperator.keySet(), MISMATCH)
+                    .isEqualTo(tap.isConsumed);
         }
 
         private <T> T drawElement(List<T> elements) {

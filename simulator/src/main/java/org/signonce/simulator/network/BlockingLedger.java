@@ -170,7 +170,13 @@ public final class BlockingLedger {
 
     /** Passes the live locks of the owner and committee of {@code spend} to {@code callback}, without running the simulation. */
     void fetchLocks(Spend spend, Consumer<List<LockStatus>> callback) {
-        ledger.getLocks(spend.committeeId(), spend.owner(), result -> callback.accept(result.getOrThrow()));
+        ledger.getLocks(spend.committeeId(), spend.owner(), result -> {
+            if (result instanceof CallResult.Failure && testbed.faultHistory.hasActiveFault()) {
+                fetchLocks(spend, callback);
+            } else {
+                callback.accept(result.getOrThrow());
+            }
+        });
     }
 
     private <T> T awaitResult(Consumer<Consumer<CallResult<T>>> call) {

@@ -16,6 +16,10 @@ final class FaultHistory {
     private final Simulation simulation;
     private final List<Outage> outages = new ArrayList<>();
     private final List<String> entries = new ArrayList<>();
+
+    /** One element for each active fault that hits only one host. */
+    private final List<Host> hitHosts = new ArrayList<>();
+
     private long recoveredNanos;
     private int activeFaultCount;
 
@@ -50,6 +54,7 @@ final class FaultHistory {
         recoveredNanos = simulation.getNowNanos() + RECOVERY_TIME.toNanos();
     }
 
+    /** Begins a fault that may hit any host. */
     void beginFault() {
         activeFaultCount++;
     }
@@ -57,6 +62,21 @@ final class FaultHistory {
     void endFault() {
         activeFaultCount--;
         recordDisruption();
+    }
+
+    /** Begins a fault that hits only {@code host}. */
+    void beginFault(Host host) {
+        beginFault();
+        hitHosts.add(host);
+    }
+
+    void endFault(Host host) {
+        endFault();
+        hitHosts.remove(host);
+    }
+
+    boolean isHit(Host host) {
+        return activeFaultCount > hitHosts.size() || hitHosts.contains(host);
     }
 
     boolean hasActiveFault() {

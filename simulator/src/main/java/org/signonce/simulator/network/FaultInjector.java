@@ -101,23 +101,26 @@ final class FaultInjector {
             case POWER_LOSS_DURING_IO -> machine.losePowerAfterDiskOperations(testbed.random.nextInt(12));
             case GROUP_POWER_LOSS ->
                 listGroup(host.group).forEach(member -> stopHost(member, SimulatedMachine::losePower, drawDuration()));
-            case PAUSE -> applyTemporarily(machine::pause, machine::resume);
+            case PAUSE -> applyToHost(host, machine::pause, machine::resume);
             case PARTITION, ONE_WAY_PARTITION -> applyTemporarily(() -> cutLinks(kind, host), network::heal);
             case UNRELIABLE_NETWORK ->
                 applyTemporarily(() -> setUnreliability(testbed.random.nextDouble(0.15)), () -> setUnreliability(0));
             case SLOW_DISK ->
-                applyTemporarily(
+                applyToHost(
+                        host,
                         () -> machine.setDiskLatency(DelayRange.ofMillis(5, 400)),
                         () -> machine.setDiskLatency(SimulatedMachine.DEFAULT_DISK_LATENCY));
             case SLOW_WORKERS ->
-                applyTemporarily(
+                applyToHost(
+                        host,
                         () -> machine.setOffloadLatency(DelayRange.ofMillis(5, 400)),
                         () -> machine.setOffloadLatency(SimulatedMachine.DEFAULT_OFFLOAD_LATENCY));
             case OVERLOAD -> scheduleBurst();
-            case FULL_DISK -> applyTemporarily(() -> disk.setFull(true), () -> disk.setFull(false));
+            case FULL_DISK -> applyToHost(host, () -> disk.setFull(true), () -> disk.setFull(false));
             case FAILED_FSYNC -> disk.failNextSync();
             case CLOCK_STEP ->
-                applyTemporarily(
+                applyToHost(
+                        host,
                         () -> machine.setWallClockOffset(drawClockOffset()),
                         () -> machine.setWallClockOffset(Duration.ZERO));
             case EMPTY_DISK -> {
@@ -276,7 +279,20 @@ final class FaultInjector {
     private void stopHost(Host host, Consumer<SimulatedMachine> stop, Duration duration) {
         stop.accept(host.machine);
         host.beginOutage();
-        scheduleRepair(duration, host::endOutage);
+        scheduleHostRepair(host, duration, host::endOutage);
+    }
+
+    private void applyToHost(Host host, Runnable fault, Runnable repair) {
+        fault.run();
+        scheduleHostRepair(host, drawDuration(), repair);
+    }
+
+    private void scheduleHostRepair(Host host, Duration delay, Runnable repair) {
+        testbed.faultHistory.beginFault(host);
+        testbed.simulation.schedule(delay, () -> {
+            testbed.faultHistory.endFault(host);
+            repair.run();
+        });
     }
 
     private void applyTemporarily(Runnable fault, Runnable repair) {

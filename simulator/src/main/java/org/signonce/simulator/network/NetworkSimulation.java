@@ -54,7 +54,7 @@ public final class NetworkSimulation {
                 new Shopper(
                         testbed, 1, testbed.random.nextInt(3) == 0 ? Shopper.Usage.TWO_DEVICES : Shopper.Usage.INTACT),
                 new Shopper(testbed, 2, Shopper.Usage.INTACT));
-        returns = new ReturnMonitor(testbed, votes.records, receipts, blockingLedger, shoppers);
+        returns = new ReturnMonitor(testbed, servers, votes.records, receipts, blockingLedger, shoppers);
         for (int index = 0; index < 2; index++) {
             Merchant merchant = new Merchant(testbed, index);
             merchants.add(merchant);
@@ -163,6 +163,7 @@ public final class NetworkSimulation {
     private void runTraffic() {
         Runnable startTap = () -> testbed.drawElement(shoppers).payAt(testbed.drawElement(checkouts));
         new FaultInjector(testbed, servers, startTap).start();
+        returns.start();
         new RequestFuzzer(testbed).start();
         cheater.start();
         if (hotel != null) {

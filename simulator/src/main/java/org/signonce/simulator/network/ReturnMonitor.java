@@ -1,7 +1,7 @@
 package org.signonce.simulator.network;
 
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.signonce.protocol.Input;
@@ -20,12 +20,21 @@ final class ReturnMonitor {
     private final BlockingLedger blockingLedger;
     private final ReceiptMonitor ledger;
     private final List<Shopper> shoppers;
-    private final List<Payment> waitingPayments = new ArrayList<>();
+    private final AvailabilityClock availability;
+
+    /** The failed taps whose deadlines run only while the network is available, oldest first. */
+    private final ArrayDeque<WaitingTap> waitingTaps = new ArrayDeque<>();
+
+    private long availableBatchCount;
     private boolean isRecovered;
     private int openDeadlineCount;
 
+    /** @param dueBatchCount the value of {@code availableBatchCount} at the deadline */
+    private record WaitingTap(Payment payment, long dueBatchCount) {}
+
     ReturnMonitor(
             Testbed testbed,
+            Servers servers,
             RecordMonitor records,
             ReceiptMonitor ledger,
             BlockingLedger blockingLedger,
@@ -35,6 +44,12 @@ final class ReturnMonitor {
         this.records = records;
         this.blockingLedger = blockingLedger;
         this.ledger = ledger;
+        this.availability = new AvailabilityClock(testbed, servers, this::countAvailableBatch);
+    }
+
+    /** Call this as the faults start. */
+    void start() {
+        availability.start();
     }
 
     void addFailedTap(Payment payment) {
@@ -49,30 +64,44 @@ final class ReturnMonitor {
         } else if (isRecovered || !testbed.canLedgerFail()) {
             scheduleCheck(payment, FaultHistory.RECOVERY_TIME);
         } else {
-            waitingPayments.add(payment);
+            // The interval that is running began before the failure.
+            long batchCount = FaultHistory.RECOVERY_TIME.toMillis() / NetworkScenario.BATCH_INTERVAL_MILLIS + 1;
+            waitingTaps.add(new WaitingTap(payment, availableBatchCount + batchCount));
         }
     }
 
-    /** Starts the deadlines, once the faults have ended and every node is ready. */
+    /** Starts the remaining deadlines anew, once the faults have ended and every node is ready. */
     void recordRecovery() {
         isRecovered = true;
-        waitingPayments.forEach(this::addFailedTap);
-        waitingPayments.clear();
+        availability.stop();
+        waitingTaps.forEach(tap -> addFailedTap(tap.payment));
+        waitingTaps.clear();
     }
 
     void awaitDeadlines() {
         testbed.simulation.runUntil(() -> openDeadlineCount == 0, FaultHistory.RECOVERY_TIME.multipliedBy(4));
     }
 
+    private void countAvailableBatch() {
+        availableBatchCount++;
+        while (!waitingTaps.isEmpty() && waitingTaps.getFirst().dueBatchCount <= availableBatchCount) {
+            openDeadlineCount++;
+            testbed.counters.increment("deadlines_during_faults");
+            checkTap(waitingTaps.removeFirst().payment, FaultHistory.RECOVERY_TIME);
+        }
+    }
+
     private void scheduleCheck(Payment payment, Duration deadline) {
         openDeadlineCount++;
-        testbed.simulation.schedule(deadline, () -> {
-            if (ledger.isReturned(payment.spend())) {
-                finishCheck("returned");
-            } else {
-                blockingLedger.fetchLocks(payment.spend(), locks -> finishCheck(classifyTap(payment, locks, deadline)));
-            }
-        });
+        testbed.simulation.schedule(deadline, () -> checkTap(payment, deadline));
+    }
+
+    private void checkTap(Payment payment, Duration deadline) {
+        if (ledger.isReturned(payment.spend())) {
+            finishCheck("returned");
+        } else {
+            blockingLedger.fetchLocks(payment.spend(), locks -> finishCheck(classifyTap(payment, locks, deadline)));
+        }
     }
 
     private void finishCheck(String result) {

@@ -35,9 +35,9 @@ final class SequentialFaults {
         testbed.counters.increment("outage." + host.machine.getEndpoint().host());
         testbed.faultHistory.recordFault(kind, host);
         testbed.faultHistory.recordOutage(host, duration);
-        testbed.faultHistory.beginFault();
+        testbed.faultHistory.beginFault(host);
         testbed.simulation.schedule(duration, () -> {
-            testbed.faultHistory.endFault();
+            testbed.faultHistory.endFault(host);
             repair.run();
             start();
         });
