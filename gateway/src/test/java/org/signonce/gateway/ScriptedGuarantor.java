@@ -105,10 +105,11 @@ final class ScriptedGuarantor {
             if (behavior == Behavior.UNAVAILABLE) {
                 reply.fail(ErrorCode.UNAVAILABLE, "scripted failure");
             } else if (behavior != Behavior.SILENT) {
+                // The behavior may change during the delay.
+                SigningKey signer = selectSigner();
                 environment.schedule(
                         delay,
-                        () -> reply.respond(
-                                requests.stream().map(this::answerRequest).toList()));
+                        () -> reply.respond(requests.stream().map(request -> answerRequest(request, signer)).toList()));
             }
         });
         environment.getNetwork().register(GuarantorMethods.MARK_REVERSED, (_, request, reply) -> {
@@ -175,16 +176,16 @@ final class ScriptedGuarantor {
         }
     }
 
-    private StatementAnswer answerRequest(ReleaseRequest request) {
+    private StatementAnswer answerRequest(ReleaseRequest request, SigningKey signer) {
         return behavior == Behavior.FALSE_REFUSALS
                         || request.listRanges().stream().anyMatch(range -> closedLockIds.contains(range.lockId()))
                 ? new StatementAnswer.Refused(RefusalCode.CONFLICT)
                 : new StatementAnswer.Stated(
-                        request.listRanges().stream().map(this::signStatement).toList());
+                        request.listRanges().stream().map(range -> signStatement(range, signer)).toList());
     }
 
     /** Lists the first recorded spends that overlap {@code range}, or else the whole range as released. */
-    private Statement signStatement(Input range) {
+    private Statement signStatement(Input range, SigningKey signer) {
         List<Statement.Entry> entries = spendsByLock.getOrDefault(range.lockId(), List.of()).stream()
                 .flatMap(spend -> spend.inputs().stream()
                         .filter(range::overlaps)
@@ -199,7 +200,7 @@ final class ScriptedGuarantor {
                 entries.isEmpty()
                         ? List.of(new Statement.Entry(range.offset(), range.end(), Statement.RELEASED))
                         : entries,
-                selectSigner());
+                signer);
         statements.add(statement);
         return statement;
     }
