@@ -33,6 +33,7 @@ and mark the entries that it supersedes.
 - [Every reported spend is compared with the ledger](decisions/comparing-votes-with-the-ledger.md)
 - [Connections behind a NAT, and host names](decisions/connections-behind-a-nat.md)
 - [Web console](decisions/console.md)
+- [The cost of a failed tap](decisions/cost-of-a-failed-tap.md)
 - [Default committees](decisions/default-committees.md)
 - [Deferred taps](decisions/deferred-taps.md)
 - [Payment IDs and claims in a group](decisions/duplicate-payment-ids.md). **Superseded in part** by [One home for each payment ID](decisions/payment-id-homes.md)
@@ -94,7 +95,7 @@ and mark the entries that it supersedes.
 - [Repeatable commands](decisions/repeatable-commands.md)
 - [Reserves and late refunds](decisions/reserves-and-late-refunds.md)
 - [Retries of accepted payments](decisions/retries-of-accepted-payments.md)
-- [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
+- [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md) and by [The cost of a failed tap](decisions/cost-of-a-failed-tap.md)
 - [Revoking a reversal key](decisions/reversal-key-revocation.md). **Superseded in part** by [One acquirer for each account](decisions/acquirer-identity.md)
 - [A reversal mark is a lock](decisions/reversal-marks.md)
 - [One state machine for a reversal](decisions/reversal-state-machine.md). **Superseded in part** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
@@ -183,6 +184,7 @@ and mark the entries that it supersedes.
 - [A wallet did not show a late reversal's debt](bugs/late-debt-not-shown.md)
 - [Evidence for an older spend was late or never published](bugs/late-evidence.md)
 - [A ledger partition that fell behind stayed behind](bugs/late-partition-stayed-late.md)
+- [The money of failed taps returned late](bugs/late-returns.md)
 - [The ledger halted or stalled on ordinary hosts](bugs/ledger-on-ordinary-hosts.md)
 - [Two lock IDs with one 128-bit prefix could get a second vote](bugs/lock-id-collisions.md)
 - [Locks beyond a wallet's first 4,096 got no signed proof](bugs/locks-beyond-the-funds-query.md)

@@ -20,7 +20,7 @@ import org.signonce.runtime.simulated.SimulatedNetwork;
 class ReturnDeadlineTest {
     /** The guarantors have spare capacity, but their latency varies as on starved hosts. */
     @ParameterizedTest
-    @CsvSource({"1500, 600, 50", "1500, 260, 50", "1500, 220, 50", "1500, 190, 50"})
+    @CsvSource({"30000, 600, 150", "1500, 600, 50", "1500, 220, 50", "1500, 190, 50"})
     void returnsKeepUpWhileMostTapsFail(long batchIntervalMillis, long jitterMillis, int durationSeconds) {
         var fixture = new FailedTapFixture(1, 1, 3, 5, batchIntervalMillis);
         RandomGenerator random = fixture.network.simulation.getRandom();
@@ -30,7 +30,7 @@ class ReturnDeadlineTest {
 
         fixture.runTaps(150, durationSeconds);
 
-        System.out.println("RESULT " + fixture.failedTaps.size() + " " + fixture.acceptedCount);
+        assertThat(fixture.failedTaps).hasSizeGreaterThan(fixture.acceptedCount);
         assertThat(fixture.countLateReturns()).isZero();
     }
 

@@ -204,9 +204,11 @@ class ReturnDifferentialTest {
 
         private void compareCoins(Tap tap) {
             CoinUse otherUse = fixture.simulation
-                    .<CallResult<CoinUse>>await(callback -> fixture.ledger.getCoinUse(tap.payment.signedSpend(), callback))
+                    .<CallResult<CoinUse>>await(
+                            callback -> fixture.ledger.getCoinUse(tap.payment.signedSpend(), callback))
                     .getOrThrow();
-            assertThat(otherUse != CoinUse.NONE || fixture.getSpendStatus(tap.payment).certificate() != null)
+            assertThat(otherUse != CoinUse.NONE
+                            || fixture.getSpendStatus(tap.payment).certificate() != null)
                     .as("the return of a tap with rivals at %s %s", tap.rivalsByOperator.keySet(), MISMATCH)
                     .isEqualTo(tap.isConsumed);
         }
@@ -227,14 +229,23 @@ class ReturnDifferentialTest {
                         "task.answers.size() > task.submittedCount",
                         "task.submittedCount == 0"),
                 new Edit("reversal/ReleaseRound.java", "task.isHeld && !task.awaitsOperator()", "task.isHeld"),
-                new Edit("reversal/ReleaseRound.java", "missingAnswerCount == 0", "groupedAnswers.removeLast() == null"),
+                new Edit(
+                        "reversal/ReleaseRound.java", "missingAnswerCount == 0", "groupedAnswers.removeLast() == null"),
                 new Edit(
                         "lane/ReversalBatcher.java",
                         "subList(part.startIndex, part.endIndex)",
                         "subList(0, part.endIndex - part.startIndex)"),
                 new Edit("ledger", "service/ReturnSchedule.java", "expireLeases(firstLeases, nowMillis);", ""),
-                new Edit("ledger", "service/ReturnSchedule.java", "lane.openCount = opensLane", "lane.openCount = false"),
-                new Edit("ledger", "service/RetryBudget.java", "refillMillis = nowMillis;", "refillMillis = Long.MAX_VALUE;"));
+                new Edit(
+                        "ledger",
+                        "service/ReturnSchedule.java",
+                        "lane.openCount = opensLane",
+                        "lane.openCount = false"),
+                new Edit(
+                        "ledger",
+                        "service/RetryBudget.java",
+                        "refillMillis = nowMillis;",
+                        "refillMillis = Long.MAX_VALUE;"));
     }
 
     @ParameterizedTest

@@ -109,7 +109,9 @@ final class ScriptedGuarantor {
                 SigningKey signer = selectSigner();
                 environment.schedule(
                         delay,
-                        () -> reply.respond(requests.stream().map(request -> answerRequest(request, signer)).toList()));
+                        () -> reply.respond(requests.stream()
+                                .map(request -> answerRequest(request, signer))
+                                .toList()));
             }
         });
         environment.getNetwork().register(GuarantorMethods.MARK_REVERSED, (_, request, reply) -> {
@@ -180,8 +182,9 @@ final class ScriptedGuarantor {
         return behavior == Behavior.FALSE_REFUSALS
                         || request.listRanges().stream().anyMatch(range -> closedLockIds.contains(range.lockId()))
                 ? new StatementAnswer.Refused(RefusalCode.CONFLICT)
-                : new StatementAnswer.Stated(
-                        request.listRanges().stream().map(range -> signStatement(range, signer)).toList());
+                : new StatementAnswer.Stated(request.listRanges().stream()
+                        .map(range -> signStatement(range, signer))
+                        .toList());
     }
 
     /** Lists the first recorded spends that overlap {@code range}, or else the whole range as released. */

@@ -35,7 +35,7 @@ public final class ReturnBudget {
     /** With more voided spends than this for each accepted payment, there is little to yield to, and returns are overdue sooner. */
     private static final double MAX_VOIDED_RATIO = 9;
 
-    private static final double VOIDED_MEMORY_MILLIS = 1_000;
+    private static final double VOIDED_MEMORY_MILLIS = 500;
     private static final double BACKOFF_HEADROOM = -0.5;
     private static final long MIN_DRAIN_MILLIS = 1_000;
     private static final double INITIAL_SPARE_RATE = 400;
@@ -90,9 +90,15 @@ public final class ReturnBudget {
 
     public void updateBacklog(Backlog backlog, boolean isAnyGatewayCongested) {
         double ageMillis = Math.max((double) backlog.ageMillis, backlog.fillRatio * timing.getTargetAgeMillis());
-        boolean failsMostTaps =
-                computeVoidedPerSecond() > MAX_VOIDED_RATIO * Math.max(1, admission.getAcceptedPerSecond());
-        isOverdue = ageMillis >= (failsMostTaps ? timing.getEarlyOverdueMillis() : timing.getOverdueMillis());
+        double voidedRatio = computeVoidedPerSecond() / Math.max(1, admission.getAcceptedPerSecond());
+        long overdueMillis = timing.getOverdueMillis();
+        if (voidedRatio > MAX_VOIDED_RATIO || (voidedRatio > MAX_RESERVED_RATIO && isOverdue)) {
+            overdueMillis = timing.getEarlyOverdueMillis();
+        } else if (voidedRatio > MAX_RESERVED_RATIO) {
+            // The reserved share cannot keep up, and the spare rate needs time to grow.
+            overdueMillis = (timing.getEarlyOverdueMillis() + overdueMillis) / 2;
+        }
+        isOverdue = ageMillis >= overdueMillis;
         // At a constant rate of failures, the age then settles at two thirds of the target.
         double drainMillis = Math.max(MIN_DRAIN_MILLIS, 2 * (timing.getTargetAgeMillis() - ageMillis));
         requiredRate = Math.max(MIN_SPARE_RATE, backlog.spendCount * 1e3 / drainMillis);

@@ -193,6 +193,9 @@ final class ReversalSubmitter {
     private void finishBatch(List<Item> items) {
         for (Item item : items) {
             item.reversal.recordOutcome(item.outcome);
+            if (item.reversal.isVoided() && !item.isCompletion()) {
+                dependencies.budget().recordVoidedSpend();
+            }
             if (!item.outcome.isReversed()) {
                 table.removeReversal(item.reversal);
             } else if (!item.reversal.isCompleted()) {

@@ -169,7 +169,6 @@ final class SpendCompleter implements CompletionRound.Listener {
 
     private void deferSpend(Reversal reversal, ReversedSpend reversed, long nowMillis) {
         if (reversal.isVoided() && !reversal.isCompleted()) {
-            budget.recordVoidedSpend();
             deferredSpends.addSpend(
                     routing.getSpendPartition(reversed.signedSpend().spend()), reversed, nowMillis);
         }

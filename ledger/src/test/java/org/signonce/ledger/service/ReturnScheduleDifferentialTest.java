@@ -66,8 +66,8 @@ class ReturnScheduleDifferentialTest {
             random = keys.random;
             timing = new ReturnTiming(List.of(1_000, 15_000, 30_000).get((int) (seed % 3)));
             schedule = new ReturnSchedule(timing);
-            retryIntervalMillis =
-                    ReturnSchedule.POLLS_PER_REFUSED_PROBE * timing.getPollInterval().toMillis();
+            retryIntervalMillis = ReturnSchedule.POLLS_PER_REFUSED_PROBE
+                    * timing.getPollInterval().toMillis();
             operatorCount = seed % 2 == 0 ? 2 : 12;
             merchants = IntStream.range(0, 3)
                     .mapToObj(_ -> keys.createKey().getPublicKey())
@@ -140,7 +140,8 @@ class ReturnScheduleDifferentialTest {
                     schedule.removeSpend(spendId);
                 }
             } else if (spend.isRefused || random.nextInt(10) > 0) {
-                // The other attempts are lost. The lease of a refused spend expires outside the budget, so none of those is.
+                // The other attempts are lost. The lease of a refused spend expires outside the budget, so none of
+                // those is.
                 reportFailure(spendId, gateway);
             }
         }
@@ -172,7 +173,11 @@ class ReturnScheduleDifferentialTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"NO_FIRST_LEASE, first lease", "REFUSAL_REPORTED_AS_SILENCE, retry budget", "RETURN_NOT_REPORTED, listing"})
+    @CsvSource({
+        "NO_FIRST_LEASE, first lease",
+        "REFUSAL_REPORTED_AS_SILENCE, retry budget",
+        "RETURN_NOT_REPORTED, listing"
+    })
     void mutantBreaksItsLimit(Mutant mutant, String limit) {
         assertThatThrownBy(() -> listSeeds().forEach(seed -> new Run(seed, mutant).run()))
                 .hasMessageContaining(limit);

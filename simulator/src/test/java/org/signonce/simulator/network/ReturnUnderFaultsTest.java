@@ -32,9 +32,9 @@ class ReturnUnderFaultsTest {
         Consumer<Testbed> defect = testbed -> testbed.simulation
                 .getNetwork()
                 .dropMessages(message -> (message.hasMethod(GuarantorMethods.MARK_REVERSED)
- || message.hasMethod(GuarantorMethods.REQUEST_STATEMENTS))
-                        && !testbed.faultHistory.isHealthySince(
-                                testbed.simulation.getNowNanos() + FaultHistory.RECOVERY_TIME.minusSeconds(6).toNanos()));
+                                || message.hasMethod(GuarantorMethods.REQUEST_STATEMENTS))
+                        && !testbed.faultHistory.isHealthySince(testbed.simulation.getNowNanos()
+                                + FaultHistory.RECOVERY_TIME.minusSeconds(6).toNanos()));
 
         assertThatThrownBy(() -> LongStream.range(0, SEED_COUNT).forEach(seed -> runSeed(seed, defect)))
                 .hasMessageContaining("P4: the money of the failed spend");
