@@ -52,5 +52,5 @@ Its goodput did not change: 286 to 387 over five seeds, against 318 to 363.
 
 - A failed tap's money is back after about 3 s with the default batches, not 0.8 s. If its gateway dies, it takes 35 s.
 - Deleting the gateway's hold of reversals removed the only brake on terminals of 0.4.0, which do not space their requests.
-- With the gateways' CPU as the bottleneck, at three times the capacity and with a fifth of the terminals ignoring the advice, `TerminalFleet`'s goodput was 349 and 99 a second, against 1,325 and 630. Another change to the routing
-  lay between those runs, and I did not separate the two.
+- `TerminalFleet` with batches of 1 s, 10 s at three times the gateways' capacity and a fifth of the terminals ignoring the advice is worse. Two runs had a goodput of 1,159 and 340 a second, against 1,325 and 630.
+  In the second, overdue returns then held success at or below 0.21 for the 7 s that I watched, where it had reached 0.99. The routing and the admission rule also changed between those runs, and I did not separate them.
