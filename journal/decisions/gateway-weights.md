@@ -82,6 +82,12 @@ One run on 6 cores had two lanes, 3-of-3, emulated sites and 1,500 taps a second
 
 The first run on separate machines had the weights but not the rules about hedges. It collapsed without any fault, as the problem above describes. Weights did not prevent that, because they only help while some gateway has spare capacity.
 
+A second run, on two lanes at 30,000 taps a second and with those rules, was stable. Its success was 0.95 to 0.99 without a fault, and no lower with a gateway paused for 5 s. Most failures were at two starved load generators.
+It was 0.78 to 0.87 while a gateway restarted, and **0.06 to 0.11 without a site**, where every vote waited for two starved operators. The simulation has neither cause.
+
+That run also showed a lasting imbalance: one gateway served 2,200 taps a second and its peer 7,500, both at the full weight and with few forwards. The first one's host withheld 30 to 48%. I infer that it seemed distant when the
+terminals connected, and they never measured again. They now do so for a lane whose gateway is more distant than the others. Only a unit test shows the effect.
+
 ## What failed
 
 - **Moving payments in an overload of the whole network.** A gateway that refuses the excess is fast for the rest, so it attracted its peers' payments, and delayed heartbeats passed for silence. Goodput at three times the capacity fell

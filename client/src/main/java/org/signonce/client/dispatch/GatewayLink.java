@@ -164,6 +164,12 @@ final class GatewayLink {
         scheduleRecovery(Duration.ZERO);
     }
 
+    /** Takes new samples of the round trip, which can only lower it. */
+    void measureRoundTrip() {
+        sampleCount = 0;
+        scheduleProbe();
+    }
+
     boolean hasAnsweredSince(long sinceMillis) {
         return lastAnswerMillis >= sinceMillis;
     }

@@ -45,6 +45,12 @@ public final class GatewayRouter {
     /** A gateway with a lower weight would delay the payment IDs that it decides. */
     private static final int MIN_HOME_PERCENT = 50;
 
+    /** The least delay of the first repeated measurement. It doubles for each further one. */
+    private static final long REMEASUREMENT_DELAY_MILLIS = 10_000;
+
+    /** A lane may really have no gateway in this site. */
+    private static final int MAX_REMEASUREMENTS = 4;
+
     private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Environment environment;
@@ -266,6 +272,7 @@ public final class GatewayRouter {
             pendingLinks.clear();
             isProbingAll = false;
             selectNearest();
+            scheduleRemeasurement(0);
             callback.accept((int) links.values().stream()
                     .filter(link -> link.getState() != GatewayLink.State.DOWN)
                     .count());
@@ -283,6 +290,31 @@ public final class GatewayRouter {
                 }
             });
         }
+    }
+
+    /**
+     * A gateway that was slow during {@link #probeAll} seems distant, and a gateway in another site would get its payments for good. So the
+     * members of a lane whose gateway is more distant than another lane's are measured again.
+     */
+    private void scheduleRemeasurement(int remeasurementCount) {
+        if (remeasurementCount == MAX_REMEASUREMENTS || listDistantLanes().isEmpty()) {
+            return;
+        }
+        long delayMillis = (long) ((1 + selectionOffset) * (REMEASUREMENT_DELAY_MILLIS << remeasurementCount));
+        environment.schedule(Duration.ofMillis(delayMillis), () -> {
+            if (!isIdle()) {
+                listDistantLanes().forEach(members -> members.forEach(GatewayLink::measureRoundTrip));
+            }
+            scheduleRemeasurement(remeasurementCount + 1);
+        });
+    }
+
+    private List<List<GatewayLink>> listDistantLanes() {
+        return laneGroups.stream()
+                .filter(members -> members.stream()
+                        .anyMatch(link -> laneLinks.contains(link)
+                                && !isNear(link, nearestMillis, GatewayLink.ROUND_TRIP_TOLERANCE_MILLIS)))
+                .toList();
     }
 
     GatewayLink getLink(Endpoint gateway) {

@@ -44,6 +44,20 @@ class GatewayRouterTest {
     }
 
     @Test
+    void findsTheGatewayInItsSiteThatWasSlowWhileItConnected() {
+        var fixture = new DispatchFixture(1, 2);
+        Endpoint slowGateway = fixture.endpoints.get(1);
+        fixture.gateways.delayByGateway.put(slowGateway, Duration.ofMillis(40));
+        connectToThreeSites(fixture);
+        assertThat(listSelectedGateways(fixture, 0)).doesNotContain(slowGateway);
+
+        fixture.gateways.delayByGateway.clear();
+        fixture.runMillis(21_000);
+
+        assertThat(listSelectedGateways(fixture, 0)).containsExactly(slowGateway, fixture.endpoints.get(4));
+    }
+
+    @Test
     void eachClientKeepsTwoStandbysInOtherSitesAndTogetherTheyUseAll() {
         Set<Endpoint> usedStandbys = new HashSet<>();
         for (int seed = 0; seed < 60; seed++) {
@@ -196,7 +210,10 @@ class GatewayRouterTest {
     }
 
     private static DispatchFixture connectToThreeSites(long seed, int groupCount) {
-        var fixture = new DispatchFixture(seed, groupCount);
+        return connectToThreeSites(new DispatchFixture(seed, groupCount));
+    }
+
+    private static DispatchFixture connectToThreeSites(DispatchFixture fixture) {
         fixture.simulation
                 .getNetwork()
                 .delayMessages(
