@@ -29,7 +29,7 @@ import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 
 /**
- * The network of {@code workloads/multi-host/carvel.json} with a hundredth of its terminals: six lanes in three sites, production gateways and
+ * The full-size network with a hundredth of its terminals: six lanes in three sites, production gateways and
  * SDK terminals, and a tenth of the terminals without the SDK. Each terminal taps as often as a real one, and the latencies and the
  * gateways' utilization are those of journal/measurements/where-the-time-goes.md. Gateway i is in lane i / 3 and in site i mod 3.
  */
