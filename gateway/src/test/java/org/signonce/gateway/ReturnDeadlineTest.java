@@ -1,6 +1,7 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,6 +69,20 @@ class ReturnDeadlineTest {
         assertThat(fixture.countLateReturns()).isZero();
     }
 
+    @Test
+    void backlogOfALedgerOutageReturnsInTimeIfItFitsTheCapacity() {
+        assertThat(countLateReturnsAfterOutage(50)).isZero();
+    }
+
+    @Test
+    void backlogOfALedgerOutageReturnsInTimeEvenIfItExceedsTheCapacity() {
+        long lateCount = countLateReturnsAfterOutage(170);
+
+        expectFailure(
+                "more taps can fail during an outage than return in the two batches after it",
+                () -> assertThat(lateCount).isZero());
+    }
+
     /** The receipts come later than the hedge of a forwarded reversal, and then also later than the timeout of its request. */
     @ParameterizedTest
     @CsvSource({"1500, 1.25", "3000, 2", "6000, 2.5"})
@@ -90,5 +105,22 @@ class ReturnDeadlineTest {
 
         assertThat(fixture.countLateReturns()).isZero();
         assertThat(operations).hasSizeLessThan((int) (maxOperationsPerTap * fixture.failedTaps.size()));
+    }
+
+    /** Every tap fails for 60 s while the ledger is paused. The guarantors then vote 100 times a second. */
+    private static long countLateReturnsAfterOutage(int tapsPerSecond) {
+        var fixture = new FailedTapFixture(5, 1, 3, 3);
+        GatewayFixture network = fixture.network;
+        fixture.runTaps(10, 2);
+        network.ledgerMachines.forEach(SimulatedMachine::pause);
+        network.setBehavior(ScriptedGuarantor.Behavior.UNAVAILABLE, 0);
+        fixture.runTaps(tapsPerSecond, 60);
+
+        network.ledgerMachines.forEach(SimulatedMachine::resume);
+        network.setBehavior(ScriptedGuarantor.Behavior.HONEST, 0);
+        network.guarantors.forEach(guarantor -> guarantor.serviceTime = Duration.ofMillis(10));
+        long openHeight = network.directory.parameters().getFirstHeightAtOrAfter(network.simulation.getWallMillis());
+        fixture.failedTaps.replaceAll(tap -> new FailedTapFixture.FailedTap(tap.spend(), openHeight + 2));
+        return fixture.countLateReturns();
     }
 }

@@ -59,6 +59,7 @@ public final class ReturnBudget {
 
     private double voidedPerSecond;
     private long lastVoidedMillis;
+    private long refusingUntilMillis = Long.MIN_VALUE;
     private int votingCount;
     private boolean isAcquirerCongested;
     private boolean isOverdue;
@@ -90,6 +91,8 @@ public final class ReturnBudget {
 
     public void updateBacklog(Backlog backlog, boolean isAnyGatewayCongested) {
         double ageMillis = Math.max((double) backlog.ageMillis, backlog.fillRatio * timing.getTargetAgeMillis());
+        // Terminals have held a backlog of unknown age, so the spends have less time than their own age shows.
+        ageMillis += environment.getMonotonicMillis() < refusingUntilMillis ? timing.getOverdueMillis() : 0;
         double voidedRatio = computeVoidedPerSecond() / Math.max(1, admission.getAcceptedPerSecond());
         long overdueMillis = timing.getOverdueMillis();
         if (voidedRatio > MAX_VOIDED_RATIO || (voidedRatio > MAX_RESERVED_RATIO && isOverdue)) {
@@ -107,6 +110,11 @@ public final class ReturnBudget {
                 : Math.max(INITIAL_SPARE_RATE, backlog.spendCount * 1e3 / timing.getMinDrainMillis());
         urgency = Math.clamp((ageMillis - timing.getUrgentMillis()) / GROWTH_MILLIS, 0, 1);
         isAcquirerCongested = isAnyGatewayCongested;
+    }
+
+    /** Notes that a full queue or list has refused a reversal. That counts for as long as a spend voided now may stay deferred. */
+    public void recordRefusedReversal() {
+        refusingUntilMillis = environment.getMonotonicMillis() + timing.getFirstLeaseMillis();
     }
 
     public void recordVoidedSpend() {

@@ -160,6 +160,9 @@ public final class ReversalService {
             Reversal reversal = table.findReversal(key);
             boolean isSubmitted = reversal == null && goal != Reversal.Goal.COMPLETION;
             if ((isSubmitted && !submitter.tryAdmit(spend, nowMillis)) || !openRequests.tryAcquire(client, limit)) {
+                if (goal != Reversal.Goal.COMPLETION) {
+                    dependencies.budget.recordRefusedReversal();
+                }
                 setOutcome(index, SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED));
                 return;
             }

@@ -112,6 +112,20 @@ class ReturnBudgetTest {
     }
 
     @Test
+    void backlogIsNotPacedAfterReversalsWereRefused() {
+        ReturnBudget budget = createBudget(30_000);
+        budget.recordRefusedReversal();
+        budget.updateBacklog(new ReturnBudget.Backlog(30_000, 15_000, 0), /* isAnyGatewayCongested= */ false);
+
+        IntStream.range(0, 3).forEach(_ -> runRounds(budget, 50));
+        assertThat(budget.computeCount(SECOND)).isEqualTo(5_000);
+
+        fixture.runMillis(35_000);
+        budget.updateBacklog(new ReturnBudget.Backlog(30_000, 15_000, 0), /* isAnyGatewayCongested= */ false);
+        assertThat(budget.isOverdue()).isFalse();
+    }
+
+    @Test
     void fillingQueueIsUrgentBeforeItsSpendsAreOld() {
         ReturnBudget budget = createBudget(30_000);
 
