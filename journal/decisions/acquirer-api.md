@@ -69,8 +69,15 @@ The whole system's CPU time for a tap was not compared before and after.
 The importer shares its reader with the payout file. Of 67 variants of a sample, as spreadsheets and people save them, one was misread without a warning: a row of totals became a merchant with the reference `Total`. It is now refused.
 Amounts with an exponent, a point or a separator are refused on purpose, because the unit or the digits are in doubt.
 
+## What a tester found
+
+A tester who had not written the code ran six gateways through kills, a wiped disk, outages and a key rotation, and saw no wrong answer. It found that a name could carry control characters into a CSV file, and that a tip with a wrong
+`amount` blocked the right one for ever. Names now refuse them, and a tip's note is keyed by the amount too. By reading, it found the first gap below.
+
 ## What stands in the way
 
+- A starting gateway needs only one peer's table. If a change is on two of three gateways, one loses its disk and the other is down, the two that run lack it. Waiting for both peers would stop payments whenever one gateway restarts while another is down.
+  The fix is for a gateway with a new disk to say so, and not count as a peer's answer until it has copied from all.
 - One reader is a chain of two ledger calls, the encoding, the transfer and the client's parsing. It does not reliably reach 120,000 events a second; readers by partition do.
 - A till's list reads all of its merchant's movements in the period. An index by terminal would cost every payment an entry on the ledger.
 - Request IDs are never forgotten, so the table has a fixed limit of 500,000 entries. Expiry would have to trust the wall clocks.

@@ -2,6 +2,7 @@ package org.signonce.gateway.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,6 +108,27 @@ class RegistryDifferentialTest {
         assertThat(tryRequest(endpoints.get(4), createRequest(1))).isTrue();
         simulation.getNetwork().isolate(endpoints.subList(0, 1));
         assertThat(tryRequest(endpoints.get(1), createRequest(1))).isFalse();
+    }
+
+    @Test
+    void gatewayStartsWithAChangeAlthoughOneHolderIsDownAndTheOtherHasLostItsDisk() {
+        startGateways(1, 3);
+        List<SimulatedMachine> machines =
+                endpoints.stream().map(simulation.getMachines()::get).toList();
+        machines.get(2).losePower();
+        Request request = createRequest(1);
+        assertThat(tryRequest(endpoints.getFirst(), request)).isTrue();
+        machines.subList(0, 2).forEach(SimulatedMachine::losePower);
+        machines.get(1).replaceDisk(new SimulatedDisk());
+
+        endpoints.subList(1, 3).forEach(this::bootGateway);
+        simulation.runFor(Duration.ofSeconds(10));
+
+        Gateway gateway = gateways.get(endpoints.get(2));
+        boolean isSafe = !gateway.isReady || gateway.registry.findRequestDigest(request.id()) != null;
+        expectFailure(
+                "gateways that start without every holder of a change lack it",
+                () -> assertThat(isSafe).isTrue());
     }
 
     @Test
