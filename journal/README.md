@@ -60,6 +60,7 @@ and mark the entries that it supersedes.
 - [A hedge that can still finish](decisions/hedge-within-the-deadline.md)
 - [The history checker](decisions/history-checker.md)
 - [Gateway weights, and hedges that add no load](decisions/gateway-weights.md)
+- [Holds](decisions/holds.md)
 - [The HTTP API and the source of lists and reports](decisions/http-api.md)
 - [Spending money as soon as it arrives](decisions/instant-respending.md)
 - [Finding the invalid signatures of a batch](decisions/invalid-signatures.md)
