@@ -223,3 +223,8 @@ So a refusal is not cheap, and the limit of 18 gateways is about 200,000 request
 
 **The model of an HTTP terminal changed afterwards.** It had one connection to each of three gateways. With 8.6 taps a second, its taps overlap, so by estimate 45% crossed to another site, and it never returned to the nearest gateway after a failure.
 It now has a pool of connections and avoids a gateway for 5 s, and the integration guide says so. This changes a tenth of the load, not a server. HTTP terminals had 10.2% of the accepted taps in run 3, so the old model was no cause of its failures.
+
+## Three lanes of half the size
+
+The fleet now has twelve lanes of 10,000/s, to halve each tunnel's packets. The question: with that size, the gateways' weights and the new admission rule, does a lane survive the same four faults? Three lanes are the fewest in which a lane
+can spill to two others. With an operator's three nodes on one machine, that machine has the load of a guarantor in the whole fleet.
