@@ -228,3 +228,15 @@ It now has a pool of connections and avoids a gateway for 5 s, and the integrati
 
 The fleet now has twelve lanes of 10,000/s, to halve each tunnel's packets. The question: with that size, the gateways' weights and the new admission rule, does a lane survive the same four faults? Three lanes are the fewest in which a lane
 can spill to two others. With an operator's three nodes on one machine, that machine has the load of a guarantor in the whole fleet.
+
+### Result (4392585a)
+
+**It was worse: a success of 0.3 to 0.7 without any fault**, at 30,000/s on nine gateways with 4 cores, and 0.04 to 0.2 with a site lost. It was stopped in the drain, so its history was not checked.
+
+- It tipped over during the ramp, at 1,000 to 1,600 taps a second for a gateway, while the compilers were still busy, and did not recover in five minutes. The gateways saw 50,000 to 58,000 payment requests a second, and asked 60 to 90 votes for each accepted payment, against 40.
+- Payment IDs in other lanes added 10 to 29 ms after the quorum. That put the calm median next to the terminals' hedge delay.
+- **Small lanes were the wrong guess.** At 200 taps a second, a gateway's machine already used 1.9 cores and passed 13,000 packets a second, because a batch costs the same messages whatever its size. Without batching, a packet costs the tunnel 35 µs.
+
+## Two lanes
+
+The fleet now has eight lanes of 15,000/s, with gateways of 6 cores. Terminals no longer repeat taps while their lane is slow, and returns wait during an overload. The question: is a slow network now stable, and does it survive the four faults?
