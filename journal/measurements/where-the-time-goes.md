@@ -240,3 +240,7 @@ can spill to two others. With an operator's three nodes on one machine, that mac
 ## Two lanes
 
 The fleet now has eight lanes of 15,000/s, with gateways of 6 cores. Terminals no longer repeat taps while their lane is slow, and returns wait during an overload. The question: is a slow network now stable, and does it survive the four faults?
+
+## Run 5: ten minutes at the peak
+
+The question: does the whole fleet, with eight lanes, hold the first phase of `carvel.json` as shipped, with all its faults, and is its history right? Only it has 40 million locks, checkpoints, standby copies and all lanes' homes of payment IDs.
