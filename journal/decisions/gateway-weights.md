@@ -96,6 +96,7 @@ terminals connected, and they never measured again. They now do so for a lane wh
 - **Spilling whenever a member had a low weight.** When the shards are overloaded, the first gateway to notice has one. The weight must now stay low for a second.
 - **Spilling on slow heartbeats alone.** An overload of all lanes then spilled a few payments.
 - **Forbidding hedges whenever a gateway's lane was slow.** A gateway that is cut off from its peers then forbade the hedges that save its taps: 102 failed in `SingleStallTest`.
+- **Counting a peer as slow before its first heartbeat.** The first gateway of a lane to become busy forbade hedges for 25 ms, and terminals followed that until their next reply. Two of 1,202 taps failed in `LightLoadTest` when a gateway paused.
 - **Counting a hedge as wasted when it won, if the first gateway was in time too.** Terminals of a gateway that slows down gradually ran out of budget.
 
 ## Not built

@@ -249,11 +249,14 @@ public final class HealthReporter {
         environment.schedule(TICK_INTERVAL, this::runTick);
     }
 
+    /** A peer whose first heartbeat is not overdue yet counts as fast, because a terminal follows a ban on hedges until its next reply. */
     private int countFastMembers() {
         double maxMillis = FAST_SHARE * deadlineMillis;
         int fastCount = getTailLatencyMillis() <= maxMillis ? 1 : 0;
         for (Peer peer : peers) {
-            fastCount += peer.report != null && peer.report.tailLatencyMillis() <= maxMillis ? 1 : 0;
+            boolean isFast =
+                    peer.report == null ? peer.ticksUntilSilence > 0 : peer.report.tailLatencyMillis() <= maxMillis;
+            fastCount += isFast ? 1 : 0;
         }
         return fastCount;
     }
