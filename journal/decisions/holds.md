@@ -64,7 +64,7 @@ The time until the rest is spendable had a goal of 1 s at p99. It also counts th
 
 | `respend_ratio` | Taps a second | p50 | p99 |
 |---|---|---|---|
-| 0.01, as shipped | 2,500 | 45 ms | 70 ms |
+| 0.01 | 2,500 | 45 ms | 70 ms |
 | 0.01 | 3,000 to 8,000, with the failed taps of the first step | 58 ms | 4.6 s |
 | 0.1 | 1,500 | 47 ms | 95 ms |
 | 0.1, with the generator's new search | 2,500 to 4,500; no measured tap failed, and 24% paid from a rest | 285 ms | 4.3 s, for a reason that I have not found |
@@ -76,7 +76,7 @@ The only run of `metro.json` on 32 cores collapsed at 21,000/s, with a success r
 | Fault | Change |
 |---|---|
 | The generator matched a wallet's returns to their causes by a search over subsets, which took 38% of a load thread once a busy wallet had a backlog | The search covers 12 returns. A longer backlog counts in order |
-| One wallet in ten paid with each rest at once. That payment is a hold with a rest of its own, so up to 43% of the taps (calculated) came from new locks, each with a signed query and an operation | `respend_ratio` fell from 0.1 to 0.01. This makes the workload lighter, and the capacity figures above are for 0.01 |
+| One wallet in ten paid with each rest at once. That payment is a hold with a rest of its own, so up to 43% of the taps (calculated) came from new locks, each with a signed query and an operation | `respend_ratio` fell from 0.1 to 0.01. That made the workload lighter after a failed run, so it was set back to 0.1. The capacity figures above are for 0.01 |
 
 Holds also count 1.5 times for the number of load threads. The run on 32 cores has not been repeated, so the capacity at the default committee is not measured.
 What stands in the way is that second request for each tap, a warm-up without captures, and the collapse beyond the capacity.

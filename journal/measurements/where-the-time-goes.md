@@ -244,3 +244,7 @@ The fleet now has eight lanes of 15,000/s, with gateways of 6 cores. Terminals n
 ## Run 5: ten minutes at the peak
 
 The question: does the whole fleet, with eight lanes, hold the first phase of `carvel.json` as shipped, with all its faults, and is its history right? Only it has 40 million locks, checkpoints, standby copies and all lanes' homes of payment IDs.
+
+## Run 6: which rate holds
+
+The question: with machine faults and within 1,000 cores, does the whole fleet hold half of the peak, and three quarters? And is its history right? Run 5 ended before the check.

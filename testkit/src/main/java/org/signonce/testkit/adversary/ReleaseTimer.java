@@ -14,6 +14,8 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.SpendStatus;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.testkit.report.ReportBuilder;
 import org.signonce.testkit.run.RunContext;
 
@@ -60,8 +62,15 @@ final class ReleaseTimer {
     private void pollLedger() throws InterruptedException {
         while (!isStopping || !unreversedRaces.isEmpty() || !reversedRaces.isEmpty()) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
-            pollReversals();
-            pollReleases();
+            try {
+                pollReversals();
+                pollReleases();
+            } catch (CallFailedException exception) {
+                // A late partition refuses large lookups. The next poll repeats them, so a time can only be overstated.
+                if (exception.getCode() != ErrorCode.OVERLOADED) {
+                    throw exception;
+                }
+            }
         }
     }
 

@@ -10,6 +10,10 @@ record LoadLayout(int processCount, int threadsPerProcess) {
 
     private static final double MAX_RATE_PER_SHARED_THREAD = 12_000;
     private static final double MAX_RATE_PER_SEPARATE_THREAD = 4_000;
+
+    /** A worker with a machine of its own uses more threads, so that they keep up while the host withholds half of their time. */
+    private static final double DEDICATED_MACHINE_HEADROOM = 2;
+
     private static final int MIN_WALLETS_PER_THREAD = 100;
 
     /** What a hold and its capture cost a load thread, relative to a purchase. */
@@ -47,6 +51,9 @@ record LoadLayout(int processCount, int threadsPerProcess) {
                 : MAX_RATE_PER_SHARED_THREAD;
         if (traffic.holds().durationSeconds() > 0) {
             ratePerThread /= HOLD_COST_RATIO;
+        }
+        if (worker.count() > 1) {
+            ratePerThread /= DEDICATED_MACHINE_HEADROOM;
         }
         boolean mayReconnect = workload.faults().hasNodeFaults()
                 || !traffic.terminals().reconnections().isEmpty();

@@ -44,7 +44,7 @@ class FaultPlanTest {
                 .satisfies(fault -> {
                     assertThat(fault.startMillis()).isEqualTo(665_000);
                     assertThat(fault.nodes())
-                            .hasSize(deployment.nodes().size() / 3)
+                            .hasSize(Math.ceilDiv(deployment.nodes().size(), 3))
                             .allMatch(node -> "west".equals(node.site()));
                 });
         List<PlannedFault> firstPhase =
@@ -105,7 +105,7 @@ class FaultPlanTest {
     }
 
     private Deployment createDeployment(Workload workload) {
-        List<HostList.Host> hosts = IntStream.range(0, 276)
+        List<HostList.Host> hosts = IntStream.range(0, 284)
                 .mapToObj(index -> new HostList.Host("server" + index, SITES.get(index % SITES.size())))
                 .toList();
         return new Deployment(
