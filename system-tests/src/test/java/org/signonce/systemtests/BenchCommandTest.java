@@ -115,8 +115,11 @@ class BenchCommandTest {
         assertThat(report.at("/counters/unfinished_attempts").asLong()).isZero();
         assertThat(report.at("/counters/load_processes").asLong()).isEqualTo(2);
         assertThat(report.get("attempted").asLong()).isBetween(250L, 500L);
-        // Shared hosts would have 6 connections. Each terminal has at most one to each of the three gateways.
-        assertThat(report.get("terminal_connections").asLong()).isBetween(40L, 120L);
+        // Shared hosts would have 6 connections. Each terminal has at most one to each of the three gateways,
+        // except that an HTTP terminal opens another while its connections are busy.
+        assertThat(report.get("terminal_connections").asLong()
+                        - report.at("/counters/extra_http_connections").asLong())
+                .isBetween(40L, 120L);
         assertThat(report.get("requests_per_tap").asDouble()).isGreaterThan(0.5);
         assertThat(report.at("/payment_bytes/p50").asLong())
                 .isBetween(250L, report.at("/payment_bytes/max").asLong());

@@ -50,6 +50,7 @@ final class LoadThread {
     private final Duration tickInterval;
     private boolean hasArrivals = true;
     private long connectionCount;
+    private long extraHttpConnectionCount;
     private long maxLagNanos;
     private long unsentCount;
     private long unfundedCount;
@@ -127,6 +128,7 @@ final class LoadThread {
         if (arrivals.isFinished()) {
             hasArrivals = false;
             connectionCount = terminals.countConnections();
+            extraHttpConnectionCount = terminals.countExtraHttpConnections();
         } else {
             long remainingNanos = nowNanos + tickInterval.toNanos() - recorder.getElapsedNanos();
             environment.schedule(Duration.ofNanos(Math.max(0, remainingNanos)), () -> startDuePurchases(arrivals));
@@ -147,6 +149,7 @@ final class LoadThread {
         counters.put("unsent_attempts", unsentCount);
         counters.put("unfunded_attempts", unfundedCount);
         counters.put("terminal_connections", connectionCount);
+        counters.put("extra_http_connections", extraHttpConnectionCount);
         return counters;
     }
 

@@ -142,6 +142,13 @@ final class HttpTerminal implements SeparateTerminal {
     }
 
     @Override
+    public int countExtraHttpConnections() {
+        return pools.stream()
+                .mapToInt(pool -> Math.max(0, pool.countConnections() - 1))
+                .sum();
+    }
+
+    @Override
     public int countPendingReversals() {
         return reversals.size();
     }

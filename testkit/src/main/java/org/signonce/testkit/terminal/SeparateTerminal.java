@@ -10,5 +10,10 @@ interface SeparateTerminal extends LoadTerminal {
 
     int countConnections();
 
+    /** Counts the HTTP connections beyond the first to each gateway. */
+    default int countExtraHttpConnections() {
+        return 0;
+    }
+
     int countPendingReversals();
 }

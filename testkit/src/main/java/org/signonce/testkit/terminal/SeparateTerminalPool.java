@@ -126,6 +126,13 @@ public final class SeparateTerminalPool implements TerminalPool {
     }
 
     @Override
+    public int countExtraHttpConnections() {
+        return terminals.stream()
+                .mapToInt(SeparateTerminal::countExtraHttpConnections)
+                .sum();
+    }
+
+    @Override
     public int countPendingReversals() {
         return terminals.stream()
                 .mapToInt(SeparateTerminal::countPendingReversals)

@@ -25,5 +25,10 @@ public interface TerminalPool {
 
     int countConnections();
 
+    /** Counts the HTTP connections beyond each terminal's first to each gateway. */
+    default int countExtraHttpConnections() {
+        return 0;
+    }
+
     int countPendingReversals();
 }

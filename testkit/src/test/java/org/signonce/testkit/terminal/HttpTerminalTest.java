@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -79,6 +80,18 @@ class HttpTerminalTest {
         for (int count = 0; count < 4; count++) {
             assertThat(takeNext(requests).link().gatewayIndex).isZero();
         }
+    }
+
+    @Test
+    void countsConnectionsBeyondTheFirstToAGatewayAsExtra() {
+        var terminal = fixture.thread.callOnLoop(
+                () -> new HttpTerminal(fixture.context, fixture.credential, fixture.log, pools, false));
+        for (int gatewayIndex : List.of(0, 0, 0, 1)) {
+            ((ScriptedLink) Objects.requireNonNull(pools.get(gatewayIndex).findIdleLink())).isBusy = true;
+        }
+
+        assertThat(terminal.countConnections()).isEqualTo(4);
+        assertThat(terminal.countExtraHttpConnections()).isEqualTo(2);
     }
 
     @Test
