@@ -12,7 +12,7 @@ import org.signonce.runtime.Environment;
  * payments leave none, they get a reserved share of it, which grows as the oldest of them nears that deadline.
  *
  * <p>Refusing a payment only adds a return, so returns take more than {@link #MAX_RESERVED_RATIO} only through the advice, or once they are
- * overdue. From then on they take the rate that their deadline requires, as long as their rounds do not time out. See journal/decisions/cost-of-a-failed-tap.md.
+ * overdue. From then on they take the rate that their deadline requires, as long as their rounds do not time out, and all spare capacity. See journal/decisions/cost-of-a-failed-tap.md.
  */
 public final class ReturnBudget {
     /** Returns for each accepted payment. */
@@ -106,7 +106,7 @@ public final class ReturnBudget {
         double drainMillis = Math.max(MIN_DRAIN_MILLIS, 2 * (timing.getTargetAgeMillis() - ageMillis));
         requiredRate = Math.max(MIN_SPARE_RATE, backlog.spendCount * 1e3 / drainMillis);
         maxSpareRate = isOverdue
-                ? requiredRate
+                ? MAX_SPARE_RATE
                 : Math.max(INITIAL_SPARE_RATE, backlog.spendCount * 1e3 / timing.getMinDrainMillis());
         urgency = Math.clamp((ageMillis - timing.getUrgentMillis()) / GROWTH_MILLIS, 0, 1);
         isAcquirerCongested = isAnyGatewayCongested;
@@ -145,10 +145,11 @@ public final class ReturnBudget {
         }
         double acceptedRate = admission.getAcceptedPerSecond();
         double rate = Math.min(ratio * acceptedRate, Math.max(MIN_RESERVED_RATIO * acceptedRate, requiredRate));
-        if (!isOverdue && (isAcquirerCongested || isCongested())) {
+        boolean isAnyGatewayCongested = isAcquirerCongested || isCongested();
+        if (!isOverdue && isAnyGatewayCongested) {
             spareRate = Math.max(MIN_SPARE_RATE, rate);
         } else {
-            spareRate = Math.min(spareRate, maxSpareRate);
+            spareRate = Math.min(spareRate, isAnyGatewayCongested ? requiredRate : maxSpareRate);
             rate = Math.max(rate, votingCount < WINDOW_SECONDS * spareRate ? spareRate : 0);
         }
         return (int) (rate * interval.toNanos() / 1e9 + environment.getRandom().nextDouble());
@@ -158,14 +159,15 @@ public final class ReturnBudget {
     public void recordRound(int committeeId, int spendCount, long latencyMillis) {
         LatencyFloor floor = floorsByCommittee.computeIfAbsent(committeeId, _ -> new LatencyFloor());
         floor.recordLatency(environment.getMonotonicMillis(), latencyMillis);
-        double usedShare = isOverdue || latencyMillis > MAX_LATENCY_MILLIS
+        double usedShare = latencyMillis > MAX_LATENCY_MILLIS
                 ? latencyMillis / MAX_LATENCY_MILLIS
                 : (latencyMillis - floor.getMillis()) / getTargetDelayMillis();
         // If all rounds so far ran in an overload, their floor hides a queue that the payments show.
-        boolean mayGrow =
-                isOverdue || !admission.isCongested(maxQueueingMillis / 3) || admission.getAcceptedPerSecond() < 1;
-        double headroom = Math.clamp(1 - usedShare, -3, mayGrow ? 1 : BACKOFF_HEADROOM);
-        spareRate = Math.clamp(spareRate + GROWTH_PER_SECOND * headroom * spendCount, MIN_SPARE_RATE, MAX_SPARE_RATE);
+        boolean mayGrow = !admission.isCongested(maxQueueingMillis / 3) || admission.getAcceptedPerSecond() < 1;
+        double nextRate = computeNextRate(Math.min(1 - usedShare, mayGrow ? 1 : BACKOFF_HEADROOM), spendCount);
+        // Up to requiredRate, only MAX_LATENCY_MILLIS limits overdue returns.
+        double overdueRate = Math.min(requiredRate, computeNextRate(1 - latencyMillis / MAX_LATENCY_MILLIS, spendCount));
+        spareRate = isOverdue ? Math.max(nextRate, overdueRate) : nextRate;
     }
 
     /** Notes a round that the ledger or a quorum has not answered. */
@@ -176,6 +178,11 @@ public final class ReturnBudget {
     /** Notes the change in the number of spends that await votes. */
     public void addVotingSpends(int spendCount) {
         votingCount += spendCount;
+    }
+
+    private double computeNextRate(double headroom, int spendCount) {
+        return Math.clamp(
+                spareRate + GROWTH_PER_SECOND * Math.max(-3, headroom) * spendCount, MIN_SPARE_RATE, MAX_SPARE_RATE);
     }
 
     private double computeVoidedPerSecond() {

@@ -2,7 +2,6 @@ package org.signonce.gateway.reversal;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +35,9 @@ final class ReversalSubmitter {
     /** A partition is responsive for this long after a receipt. */
     private static final long RESPONSIVE_MILLIS = 2_000;
 
+    /** A batch is expected to take at most this multiple of the last one's latency. */
+    private static final int LATENCY_MARGIN = 2;
+
     /** The longest time between two batches. */
     private static final Duration MAX_DELAY = Duration.ofMillis(800);
 
@@ -50,9 +52,11 @@ final class ReversalSubmitter {
         final Reversal reversal;
         final ReversedSpend reversed;
         final SignedSpend signedSpend;
+        final long queuedMillis;
         SettlementOutcome outcome = SettlementOutcome.ofState(SettlementOutcome.State.UNKNOWN);
 
-        Item(Reversal reversal, ReversedSpend reversed) {
+        Item(Reversal reversal, ReversedSpend reversed, long queuedMillis) {
+            this.queuedMillis = queuedMillis;
             this.reversal = reversal;
             this.reversed = reversed;
             this.signedSpend = reversed.signedSpend();
@@ -98,7 +102,7 @@ final class ReversalSubmitter {
 
     void queueReversal(Reversal reversal, ReversedSpend reversed) {
         PartitionQueue queue = getQueue(reversed);
-        queue.itemsByReversal.put(reversal, new Item(reversal, reversed));
+        queue.itemsByReversal.put(reversal, new Item(reversal, reversed, environment.getMonotonicMillis()));
         queue.scheduleBatch();
     }
 
@@ -227,6 +231,7 @@ final class ReversalSubmitter {
 
         private long nextBatchMillis = environment.getMonotonicMillis();
         private long responsiveUntilMillis = Long.MIN_VALUE;
+        private long lastLatencyMillis;
         private boolean isScheduled;
 
         void scheduleBatch() {
@@ -257,6 +262,25 @@ final class ReversalSubmitter {
             }
         }
 
+        /**
+         * Removes the oldest reversals whose receipts can precede the timeout of their requests, and fills the batch with the newest of the
+         * others. A caller repeats a request that has timed out, often at another gateway, which submits the reversal again.
+         */
+        private List<Item> takeBatch(long nowMillis) {
+            long maxWaitMillis = ReversalLimits.REQUEST_TIMEOUT.toMillis() - LATENCY_MARGIN * lastLatencyMillis;
+            List<Item> queued = List.copyOf(itemsByReversal.values());
+            int staleCount = (int) queued.stream()
+                    .takeWhile(item -> nowMillis - item.queuedMillis > maxWaitMillis)
+                    .count();
+            int endIndex = Math.min(queued.size(), staleCount + LedgerMethods.MAX_ITEMS);
+            List<Item> items = List.copyOf(queued.subList(Math.max(0, endIndex - LedgerMethods.MAX_ITEMS), endIndex));
+            for (Item item : items) {
+                itemsByReversal.remove(item.reversal);
+                item.reversal.transitionTo(Reversal.State.SUBMITTING);
+            }
+            return items;
+        }
+
         private void startBatch() {
             long nowMillis = environment.getMonotonicMillis();
             isScheduled = false;
@@ -265,14 +289,11 @@ final class ReversalSubmitter {
             long latencyMillis = batchStartsMillis.isEmpty() ? 0 : nowMillis - batchStartsMillis.getFirst();
             nextBatchMillis = nowMillis
                     + Math.clamp(latencyMillis / 4, ReversalLimits.BATCH_INTERVAL.toMillis(), MAX_DELAY.toMillis());
-            List<Item> items = new ArrayList<>();
-            while (items.size() < LedgerMethods.MAX_ITEMS && !itemsByReversal.isEmpty()) {
-                items.add(itemsByReversal.pollFirstEntry().getValue());
-                items.getLast().reversal.transitionTo(Reversal.State.SUBMITTING);
-            }
+            List<Item> items = takeBatch(nowMillis);
             batchStartsMillis.addLast(nowMillis);
             Runnable onAnswered = () -> {
                 batchStartsMillis.removeFirstOccurrence(nowMillis);
+                lastLatencyMillis = environment.getMonotonicMillis() - nowMillis;
                 recordAnswer(items);
                 finishBatch(items);
                 scheduleBatch();

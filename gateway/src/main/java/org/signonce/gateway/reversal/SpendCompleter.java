@@ -49,7 +49,9 @@ final class SpendCompleter implements CompletionRound.Listener {
     /** The budget of the steps since the last round. */
     private int unusedBudgetCount;
 
-    private long roundDueMillis;
+    /** One round interval after the last round, so the first round after a pause does not wait. */
+    private long roundDueMillis = Long.MIN_VALUE;
+
     private boolean reachesQuorum = true;
 
     SpendCompleter(Environment environment, ReversalService.Dependencies dependencies) {
@@ -90,7 +92,6 @@ final class SpendCompleter implements CompletionRound.Listener {
     void queueReversal(Reversal reversal, ReversedSpend reversed) {
         long nowMillis = environment.getMonotonicMillis();
         if (awaitedSpends.isEmpty() && deferredSpends.getSize() == 0) {
-            roundDueMillis = nowMillis + timing.getRoundInterval().toMillis();
             unusedBudgetCount = 0;
         }
         if (isAwaited(reversal, nowMillis) && awaitedSpends.size() < ReversalLimits.MAX_OPEN_REQUESTS) {

@@ -111,17 +111,39 @@ class ReturnBudgetTest {
         assertThat(budget.computeCount(SECOND)).isEqualTo(2_000);
     }
 
+    /** The list is 78% full, which counts as an age of 37.5 s and requires 3,000 returns a second. */
+    @Test
+    void overdueReturnsExceedTheRequiredRateOnlyWhileTheyCauseNoQueue() {
+        ReturnBudget budget = createBudget(30_000);
+        var backlog = new ReturnBudget.Backlog(63_000, 20_000, 37.5 / 48);
+        budget.updateBacklog(backlog, /* isAnyGatewayCongested= */ false);
+
+        IntStream.range(0, 3).forEach(_ -> runRounds(budget, 50));
+        assertThat(budget.computeCount(SECOND)).isEqualTo(20_000);
+
+        runRounds(budget, 500);
+        assertThat(budget.computeCount(SECOND)).isEqualTo(3_000);
+
+        runRounds(budget, 50);
+        budget.updateBacklog(backlog, /* isAnyGatewayCongested= */ true);
+        assertThat(budget.computeCount(SECOND)).isEqualTo(3_000);
+    }
+
     @Test
     void backlogIsNotPacedAfterReversalsWereRefused() {
         ReturnBudget budget = createBudget(30_000);
+        var backlog = new ReturnBudget.Backlog(30_000, 15_000, 0);
         budget.recordRefusedReversal();
-        budget.updateBacklog(new ReturnBudget.Backlog(30_000, 15_000, 0), /* isAnyGatewayCongested= */ false);
+        budget.updateBacklog(backlog, /* isAnyGatewayCongested= */ false);
 
         IntStream.range(0, 3).forEach(_ -> runRounds(budget, 50));
+        assertThat(budget.computeCount(SECOND)).isEqualTo(20_000);
+
+        budget.updateBacklog(backlog, /* isAnyGatewayCongested= */ true);
         assertThat(budget.computeCount(SECOND)).isEqualTo(5_000);
 
         fixture.runMillis(35_000);
-        budget.updateBacklog(new ReturnBudget.Backlog(30_000, 15_000, 0), /* isAnyGatewayCongested= */ false);
+        budget.updateBacklog(backlog, /* isAnyGatewayCongested= */ false);
         assertThat(budget.isOverdue()).isFalse();
     }
 
