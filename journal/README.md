@@ -186,6 +186,7 @@ and mark the entries that it supersedes.
 - [Evidence for an older spend was late or never published](bugs/late-evidence.md)
 - [A ledger partition that fell behind stayed behind](bugs/late-partition-stayed-late.md)
 - [The money of failed taps returned late](bugs/late-returns.md)
+- [A partition returned only 10,000 failed taps a second](bugs/ceiling-of-returns.md)
 - [The ledger halted or stalled on ordinary hosts](bugs/ledger-on-ordinary-hosts.md)
 - [Two lock IDs with one 128-bit prefix could get a second vote](bugs/lock-id-collisions.md)
 - [Locks beyond a wallet's first 4,096 got no signed proof](bugs/locks-beyond-the-funds-query.md)

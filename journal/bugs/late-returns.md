@@ -47,7 +47,7 @@ With receipts 3 s late the ledger now gets 1.7 operations for each tap, against 
 ## Still open
 
 - **A run of two lanes at 30,000/s returned 473,157 of 2.77 million failed taps late**, by one or two batches (71514906). One site was paused for 60 s, with a ledger primary, and nine of ten taps failed.
-  Each partition then returned about 10,000 a second, with its event loop 68 to 81% busy, and the terminals needed 80 s to hand over their reversals. I did not find out whether the ledger, the slowest operator or the 4,096 open spends of a gateway set that rate.
+  Each partition then returned about 10,000 a second, with its event loop 68 to 81% busy, and the terminals needed 80 s to hand over their reversals. [The gateways' pacing and that loop](ceiling-of-returns.md) set that rate.
   `ReturnDeadlineTest` has this case as an expected failure.
   The last 150,000 took 40 s on an idle network, because the gateways paced them by their age since the voiding. A backlog now counts as overdue after refused reversals. That has a unit test and no real run.
 - With batches of up to 7.5 s, returns are overdue at 15 s, which is their deadline, unless taps are still failing. `GatewayOverloadTest` requires that payments succeed 11 to 13 s after an overload began, and no rule can meet both.

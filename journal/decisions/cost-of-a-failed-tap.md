@@ -50,7 +50,7 @@ Its goodput did not change: 286 to 387 over five seeds, against 318 to 363.
 
 ## Costs
 
-- A failed tap's money is back after about 3 s with the default batches, not 0.8 s. If its gateway dies, it takes 35 s.
+- A failed tap's money is back after up to 3 s with the default batches, not 0.8 s. The [first round after a pause](../bugs/ceiling-of-returns.md) no longer waits. If its gateway dies, it takes 35 s.
 - Deleting the gateway's hold of reversals removed the only brake on terminals of 0.4.0, which do not space their requests.
 - `TerminalFleet` with batches of 1 s, 10 s at three times the gateways' capacity and a fifth of the terminals ignoring the advice is worse. Two runs had a goodput of 1,159 and 340 a second, against 1,325 and 630.
   In the second, overdue returns then held success at or below 0.21 for the 7 s that I watched, where it had reached 0.99. The routing and the admission rule also changed between those runs, and I did not separate them.
