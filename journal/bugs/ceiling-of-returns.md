@@ -30,6 +30,19 @@ The gateways' loops were 18 to 28% busy. In the profile of 230 to 290 s, reversa
 A growing share of those reversals were repetitions. Each gateway of that lane held 8,000 to 16,000 open requests and submitted about 5,700 a second, oldest first. So it submitted many reversals just before the 2 s of their requests ended.
 The terminal got `overloaded`, and any other gateway that it then asked submitted the reversal again. This is inferred: the metrics do not show where a repetition came from, and partition 1 had 16 to 20% without such a queue.
 
+## The fifth full run
+
+That run ended on a generator's error at 450 s, so it has no checker's report, and no return is known to be late. It predates these fixes. The samples point to two of its eight partitions. The figures are for 360 to 420 s.
+
+| Partition | Listed | Returned/s | Mean time on the list | Receipt | Settled/s | Loop running, and waiting for a core |
+|---|---|---|---|---|---|---|
+| 1 | 200,000 | 4,100 | 49 s | 10 to 11 s | 50 | 78% and 15% |
+| 6, after two power losses | 130,000 | 3,000 | 44 s | 15 to 16 s | 60 | 68% and 21% |
+
+The gateway that I read in each of those lanes had its queue full at 8,192, so terminals held further reversals. With a deadline of 60 to 90 s, many of those returns were probably late. The other six lists held at most 61,000.
+
+**The pacing was not the limit there.** The loop was full at 6,000 to 9,000 decisions a second, against about 25,000 in the run of two lanes. Only partition 0 was profiled, so I do not know where that time went.
+
 ## Fixes
 
 `ReturnRateTest` runs production gateways and a production ledger in simulated time, with one seed. Each of its tests fails without its change.
@@ -53,3 +66,5 @@ The last change keeps the batching: a gateway still starts at most one round in 
   More taps can still fail in an outage than return in two batches, and `ReturnDeadlineTest` keeps that expected failure. More partitions raise the limit.
 - The largest single item in the loop is `ReleasedTaps.listAffectedSpends`, at 13%. It resolves the locks of every reversal again, to find the few whose coins are consumed. The operation could report that itself.
 - While a list has due spends, its gateways return none from their own memory, and each takes at most 2,560 a second from the list. That is the next limit after a ledger's restart, or for spends older than 35 s.
+- One list above 62.5% makes the gateways of *all* lanes overdue, and an overdue gateway starts a round every 200 ms. In the fifth run, partition 1 was above that for most of the time from 150 s, and the lists of partitions 0, 4 and 5 later held only a few seconds of returns.
+  I did not measure what those small rounds cost the payments.
