@@ -51,9 +51,10 @@ The gateway that I read in each of those lanes had its queue full at 8,192, so t
 |---|---|---|---|
 | While no gateway is congested, overdue returns exceed the required rate for as long as they cause no queue | Time to return 6,000 overdue spends | 17 s | 4 s |
 | A full batch prefers the reversals that have waited less than 2 s minus twice the last batch's latency | Requests answered with a receipt, of 50,000 in 5 s, with receipts after 0.8 s | 18,948, for 39,816 operations | 32,648, for 34,696 |
-| The interval between rounds counts from the last round, and not from the first waiting spend | A single failed tap | About 3 s | Under 1 s |
+| A spend waits for others only if its gateway has started a round within the last interval | A single failed tap | About 3 s | Under 1 s |
 
 The last change keeps the batching: a gateway still starts at most one round in 3 s, unless it is full or overdue.
+A first version counted each interval from the last round. That raised the requests for a race to 25.6, above the limit of 25 in `ReturnCostTest`.
 
 ## Wrong guesses
 

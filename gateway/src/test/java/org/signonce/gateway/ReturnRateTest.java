@@ -99,8 +99,9 @@ class ReturnRateTest {
     }
 
     private long countUnreturnedTaps() {
-        List<Spend> spends =
-                fixture.failedTaps.stream().map(FailedTapFixture.FailedTap::spend).toList();
+        List<Spend> spends = fixture.failedTaps.stream()
+                .map(FailedTapFixture.FailedTap::spend)
+                .toList();
         return network
                 .simulation
                 .<CallResult<List<SpendStatus>>>await(callback -> network.ledger.getSpendStatuses(spends, callback))

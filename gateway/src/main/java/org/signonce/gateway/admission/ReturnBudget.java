@@ -166,7 +166,8 @@ public final class ReturnBudget {
         boolean mayGrow = !admission.isCongested(maxQueueingMillis / 3) || admission.getAcceptedPerSecond() < 1;
         double nextRate = computeNextRate(Math.min(1 - usedShare, mayGrow ? 1 : BACKOFF_HEADROOM), spendCount);
         // Up to requiredRate, only MAX_LATENCY_MILLIS limits overdue returns.
-        double overdueRate = Math.min(requiredRate, computeNextRate(1 - latencyMillis / MAX_LATENCY_MILLIS, spendCount));
+        double overdueRate =
+                Math.min(requiredRate, computeNextRate(1 - latencyMillis / MAX_LATENCY_MILLIS, spendCount));
         spareRate = isOverdue ? Math.max(nextRate, overdueRate) : nextRate;
     }
 

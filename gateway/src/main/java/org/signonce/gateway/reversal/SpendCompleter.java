@@ -49,7 +49,6 @@ final class SpendCompleter implements CompletionRound.Listener {
     /** The budget of the steps since the last round. */
     private int unusedBudgetCount;
 
-    /** One round interval after the last round, so the first round after a pause does not wait. */
     private long roundDueMillis = Long.MIN_VALUE;
 
     private boolean reachesQuorum = true;
@@ -92,6 +91,10 @@ final class SpendCompleter implements CompletionRound.Listener {
     void queueReversal(Reversal reversal, ReversedSpend reversed) {
         long nowMillis = environment.getMonotonicMillis();
         if (awaitedSpends.isEmpty() && deferredSpends.getSize() == 0) {
+            // After a whole round interval without a round, other spends are unlikely to join this one.
+            if (nowMillis < roundDueMillis) {
+                roundDueMillis = nowMillis + timing.getRoundInterval().toMillis();
+            }
             unusedBudgetCount = 0;
         }
         if (isAwaited(reversal, nowMillis) && awaitedSpends.size() < ReversalLimits.MAX_OPEN_REQUESTS) {
