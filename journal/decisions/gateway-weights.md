@@ -64,6 +64,20 @@ After the admission rule had changed, the heartbeats were switched off and on in
 | That, and a peer without power | 355, 125 | 7, 16 |
 | Five starved gateways | 46, 33 | 4, 8 |
 
+## Hedges for a lane that is short of a gateway
+
+With one gateway dead and a peer starved, the first 3 s failed between 10 and 110 taps, depending on the random draws, and `ThreeSiteFaultTest` exceeded its limit with 72. A trace showed that nearly all failed in the first 400 ms.
+Their hedges reached other lanes, which forwarded them back while the weights were still high, or dropped them as useless. A gateway now serves the hedges of a lane that has backups.
+
+| Single runs | Before | After |
+|---|---|---|
+| That fault in the test | 72 | 17 |
+| That fault for 3 s, seeds 1 and 3 | 110, 32 | 48, 13 |
+| Five starved gateways in the test | 2 | **21** |
+
+The last row is within the noise of earlier runs. The further requests at the lane's shards were not measured on real processes.
+Lowering a weight twice as fast, or only exempting these hedges from the filter, gained nothing beyond the noise of six seeds.
+
 ## Fewer thread switches
 
 Counted from the code, a tap passed between threads about 14 times in its gateway and the outbox peer, and its payment ID a further 10 times. The calls to the acquirer's other gateways went through the peer threads, behind the

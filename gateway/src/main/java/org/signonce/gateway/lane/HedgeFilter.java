@@ -21,14 +21,17 @@ final class HedgeFilter {
     }
 
     /** Call this once for each request of a client. */
-    boolean isUselessHedge(PaymentRequest request) {
+    boolean isHedge(PaymentRequest request) {
         if (request.credential() == null) {
             return false;
         }
         int timeoutMillis = request.timeoutMillis();
         meanTimeoutMillis += TIMEOUT_GAIN * (Math.min(timeoutMillis, deadlineMillis) - meanTimeoutMillis);
-        return timeoutMillis < MAX_HEDGE_SHARE * meanTimeoutMillis
-                && !health.allowsHedges()
-                && (!health.hasImpairedPeer() || health.getMeanLatencyMillis() > timeoutMillis);
+        return timeoutMillis < MAX_HEDGE_SHARE * meanTimeoutMillis;
+    }
+
+    boolean isUseless(PaymentRequest hedge) {
+        return !health.allowsHedges()
+                && (!health.hasImpairedPeer() || health.getMeanLatencyMillis() > hedge.timeoutMillis());
     }
 }

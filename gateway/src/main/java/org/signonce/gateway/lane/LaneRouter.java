@@ -91,6 +91,13 @@ public final class LaneRouter {
         return member;
     }
 
+    /** Returns whether the lane of {@code partitionKey} is not this gateway's, and has more impaired gateways than some other lane. */
+    boolean isInImpairedOtherLane(long partitionKey) {
+        int lane = directory.getRangeIndex(partitionKey, getLaneCount());
+        return !isOwnKey(partitionKey)
+                && !weights.listBackupLanes(lane, getLaneCount()).isEmpty();
+    }
+
     private int drawPercent() {
         return weights.listWeights().isEmpty() ? 0 : environment.getRandom().nextInt(GatewayWeight.FULL_PERCENT);
     }

@@ -101,7 +101,13 @@ public final class PaymentForwarder {
 
     /** Has the contract of {@link PaymentService#submitPayment}. */
     public void submitPayment(PaymentOrigin origin, PaymentRequest request, PaymentListener listener) {
-        if (hedgeFilter.isUselessHedge(request) && authorizer.checkPayment(request) instanceof Validation.Valid) {
+        boolean isHedge = hedgeFilter.isHedge(request);
+        if (isHedge && router.isInImpairedOtherLane(request.payment().spend().partitionKey())) {
+            // The lane has just been too slow for this payment, and its weights need some 300 ms to show that.
+            servePayment(origin, request, listener);
+        } else if (isHedge
+                && hedgeFilter.isUseless(request)
+                && authorizer.checkPayment(request) instanceof Validation.Valid) {
             // An earlier answer would make the terminal repeat the request while its first one is still open.
             environment.schedule(
                     Duration.ofMillis(request.timeoutMillis()), () -> listener.onOutcome(PaymentOutcome.PENDING));
