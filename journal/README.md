@@ -59,6 +59,7 @@ and mark the entries that it supersedes.
 - [Hedging after the other operators have answered](decisions/hedge-after-the-others.md)
 - [A hedge that can still finish](decisions/hedge-within-the-deadline.md)
 - [The history checker](decisions/history-checker.md)
+- [The messages of one gateway, and calls that follow the batch interval](decisions/gateway-message-budget.md)
 - [Gateway weights, and hedges that add no load](decisions/gateway-weights.md)
 - [Holds](decisions/holds.md)
 - [The HTTP API and the source of lists and reports](decisions/http-api.md)

@@ -118,7 +118,7 @@ terminals connected, and they never measured again. They now do so for a lane wh
 - **A payment ID whose home is the payment's lane.** The terminal issues the ID with the invoice, before it knows the wallet.
 - **Copying a certificate's spends and early votes to the peer during the vote.** The last votes still need the round trip, which is 10 to 20 ms of the stage's 13 to 28 ms on calm machines. Copying only the spend would make settlement depend on a second vote.
 - **Handshakes on threads of their own.** A restarted gateway gets its handshakes while it warms up and takes no payments, and a paused one keeps most connections.
-- **Forwarding once for each batch interval.** It would halve the calls between lanes after the loss of a site, but a call that is 5 ms late would wait a whole interval.
+- **Forwarding once for each batch interval**, because a call that is 5 ms late waits a whole interval. It was [built later](gateway-message-budget.md).
 
 ## What stands in the way
 

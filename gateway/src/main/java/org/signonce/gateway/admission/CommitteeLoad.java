@@ -167,6 +167,16 @@ public final class CommitteeLoad {
             // The fixed costs alone may exceed the capacity.
             maxMicros *= 2;
         }
+        return doubleInterval(maxMicros);
+    }
+
+    /** Returns the time between two batches while no payment queues, which is the same at all gateways with this configuration. */
+    public long computeUnloadedIntervalMicros(int voteCount) {
+        return doubleInterval(Math.min(
+                (double) voteCount * INTERVAL_MICROS_PER_VOTE, 1_000 * MAX_INTERVAL_SHARE * config.deadlineMillis()));
+    }
+
+    private long doubleInterval(double maxMicros) {
         long intervalMicros = config.batchIntervalMicros();
         while (intervalMicros > 0 && 2 * intervalMicros <= maxMicros) {
             intervalMicros *= 2;

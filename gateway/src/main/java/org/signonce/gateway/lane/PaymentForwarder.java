@@ -40,7 +40,10 @@ import org.signonce.runtime.rpc.Endpoint;
  */
 public final class PaymentForwarder {
     /** The least time between two calls to one member. */
-    private static final long BATCH_INTERVAL_MILLIS = 4;
+    private static final long MIN_CALL_INTERVAL_MILLIS = 4;
+
+    /** A call should arrive this long before the member's next batch, which its payments would wait for anyway. */
+    private static final long ARRIVAL_MARGIN_MILLIS = 4;
 
     /** A member with an open call is probed once it has answered none for this time, and is silent after as long again. */
     private static final long PROBE_DELAY_MILLIS = 50;
@@ -236,7 +239,7 @@ public final class PaymentForwarder {
             if (member != null) {
                 askedMembers.add(member);
                 MemberQueue queue = queuesByMember.computeIfAbsent(member, MemberQueue::new);
-                queue.addForward(this);
+                queue.addForward(this, /* isRepeated= */ askedMembers.size() > 1);
                 scheduleTimer(PROBE_DELAY_MILLIS, () -> checkSilence(queue));
                 return;
             }
@@ -298,7 +301,13 @@ public final class PaymentForwarder {
     private final class MemberQueue {
         private final Endpoint member;
         private final List<Forward> unsentForwards = new ArrayList<>();
-        private long nextCallMillis = Long.MIN_VALUE;
+        private Cancellable callTimer = Cancellable.NONE;
+        private long scheduledCallMillis = Long.MAX_VALUE;
+        private long earliestCallMillis = Long.MIN_VALUE;
+
+        /** The last time at which a call reaches the member's batch that follows the previous call. */
+        private long alignedCallMillis = Long.MIN_VALUE;
+
         private long lastReplyMillis;
 
         /** When the probe that no reply has followed becomes overdue. */
@@ -322,17 +331,31 @@ public final class PaymentForwarder {
             return probeDeadlineMillis - nowMillis;
         }
 
-        void addForward(Forward forward) {
+        /** A repeated payment has little time left or is already in a batch, so it does not wait for {@link #alignedCallMillis}. */
+        void addForward(Forward forward, boolean isRepeated) {
             unsentForwards.add(forward);
-            if (unsentForwards.size() == 1) {
-                long nowMillis = environment.getMonotonicMillis();
-                environment.schedule(
-                        Duration.ofMillis(Math.max(nextCallMillis, nowMillis) - nowMillis), this::sendCalls);
+            long nowMillis = environment.getMonotonicMillis();
+            long callMillis = Math.max(nowMillis, isRepeated ? earliestCallMillis : alignedCallMillis);
+            if (callMillis < scheduledCallMillis) {
+                scheduledCallMillis = callMillis;
+                callTimer.cancel();
+                callTimer = environment.schedule(Duration.ofMillis(callMillis - nowMillis), this::sendCalls);
             }
         }
 
+        private void updateCallTimes(int committeeId) {
+            long intervalMillis = Math.max(1, payments.computeBatchIntervalMicros(committeeId) / 1_000);
+            long earliestBatchWallMillis = environment.getWallMillis()
+                    + MIN_CALL_INTERVAL_MILLIS
+                    + router.getRoundTripMillis(member) / 2
+                    + ARRIVAL_MARGIN_MILLIS;
+            scheduledCallMillis = Long.MAX_VALUE;
+            earliestCallMillis = environment.getMonotonicMillis() + MIN_CALL_INTERVAL_MILLIS;
+            alignedCallMillis = earliestCallMillis + Math.floorMod(-earliestBatchWallMillis, intervalMillis);
+        }
+
         private void sendCalls() {
-            nextCallMillis = environment.getMonotonicMillis() + BATCH_INTERVAL_MILLIS;
+            updateCallTimes(unsentForwards.getFirst().request.payment().spend().committeeId());
             unsentForwards.stream()
                     .filter(forward -> !forward.isFinished)
                     .gather(Gatherers.windowFixed(GatewayMethods.MAX_BATCH_SIZE))
@@ -394,7 +417,7 @@ public final class PaymentForwarder {
                 if (outcome.status() == PaymentOutcome.Status.IN_PROGRESS) {
                     // The repeated request usually joins the running attempt, but may start another.
                     forward.mayBeSettled = true;
-                    addForward(forward);
+                    addForward(forward, /* isRepeated= */ true);
                 } else {
                     if (!forward.isFinished && !reply.serverTiming().isEmpty()) {
                         forward.listener.onServerTiming(reply.serverTiming());

@@ -157,6 +157,14 @@ public final class PaymentService {
         return admission.getAdmitPercent();
     }
 
+    /** Returns the usual time between two batches of a committee, or 0 if it is unknown. Batches start at its multiples on the wall clock. */
+    public long computeBatchIntervalMicros(int committeeId) {
+        var committee = receiver.getRegistry().findCommittee(committeeId);
+        return committee == null
+                ? 0
+                : admission.getLoad(committeeId).computeUnloadedIntervalMicros(committee.threshold());
+    }
+
     /** Refuses new payments from now on. Admitted ones continue. */
     public void stopAdmission() {
         isStopping = true;
