@@ -131,6 +131,7 @@ and mark the entries that it supersedes.
 ## Bugs
 
 - [A confirmed access change was lost with one disk](bugs/access-changes-on-one-disk.md)
+- [A gateway could start without a confirmed revocation](bugs/acquirer-table-missing-after-a-start.md)
 - [Clients sent an API key to another acquirer](bugs/api-key-sent-to-other-acquirer.md)
 - [The simulation's audit expected renewals that colluders refused](bugs/audit-expected-renewals-without-a-quorum.md)
 - [A browser evicted a terminal's pending reversals and a wallet's key](bugs/browser-evicts-stores.md). **Superseded in part** by [A browser's terminal requires persistent storage](decisions/persistent-storage-is-required.md)

@@ -28,6 +28,7 @@ The API is shaped so that merging is enough:
 
 **Half of the gateways, not a majority.** With two groups a majority is four of six, so a lost group would stop every revocation. Two halves can take changes at once only when the network splits exactly so.
 Each round also waits for every gateway that is not known to time out, so a 200 normally means that all gateways enforce the change.
+Half proved [too few](../bugs/acquirer-table-missing-after-a-start.md): a 200 now needs two gateways of every group.
 
 The acquirer's own keys are derived from the token secret like all others, with the name and scopes under the MAC. Stored keys could be listed, but the first one would need a root key that cannot be revoked.
 
@@ -72,12 +73,10 @@ Amounts with an exponent, a point or a separator are refused on purpose, because
 ## What a tester found
 
 A tester who had not written the code ran six gateways through kills, a wiped disk, outages and a key rotation, and saw no wrong answer. It found that a name could carry control characters into a CSV file, and that a tip with a wrong
-`amount` blocked the right one for ever. Names now refuse them, and a tip's note is keyed by the amount too. By reading, it found the first gap below.
+`amount` blocked the right one for ever. Names now refuse them, and a tip's note is keyed by the amount too. By reading, it found that [a gateway could start without a change](../bugs/acquirer-table-missing-after-a-start.md).
 
 ## What stands in the way
 
-- A starting gateway needs only one peer's table. If a change is on two of three gateways, one loses its disk and the other is down, the two that run lack it. Waiting for both peers would stop payments whenever one gateway restarts while another is down.
-  The fix is for a gateway with a new disk to say so, and not count as a peer's answer until it has copied from all.
 - One reader is a chain of two ledger calls, the encoding, the transfer and the client's parsing. It does not reliably reach 120,000 events a second; readers by partition do.
 - A till's list reads all of its merchant's movements in the period. An index by terminal would cost every payment an entry on the ledger.
 - Request IDs are never forgotten, so the table has a fixed limit of 500,000 entries. Expiry would have to trust the wall clocks.

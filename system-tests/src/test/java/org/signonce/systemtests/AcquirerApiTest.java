@@ -237,13 +237,27 @@ class AcquirerApiTest {
         CLUSTER.getCluster().killNodes(gateways.subList(0, 3));
         CLUSTER.getCluster().killNodes(CLUSTER.getDeployment().listNodes(Role.LEDGER));
 
+        // The running group enforces the change at once, but status 200 also needs two gateways of the other.
+        Map<String, Object> revocation = Map.of("merchant", merchant.merchant(), "terminal_id", 2, "status", "revoked");
+        Map<String, Object> request = Map.of("request_id", "outage-0", "terminals", List.of(revocation));
+        assertThat(api.postOnce(3, acquirerKey, TERMINALS, request)).isEqualTo(503);
+        for (int gateway = 3; gateway < 6; gateway++) {
+            api.sendRequest(gateway, stolenTillKey, "/v1/payments", null)
+                    .requireError(401, "unauthenticated", "Authorization");
+        }
+        CLUSTER.getCluster().startAll(_ -> {});
+        assertRevoked(stolenTillKey);
+        CLUSTER.getCluster().killNodes(List.of(gateways.get(0), gateways.get(3)));
+        CLUSTER.getCluster().killNodes(CLUSTER.getDeployment().listNodes(Role.LEDGER));
+
         List<RegistryChange> changes = List.of(
                 RegistryChange.ofTerminal(merchant.merchant(), 1).replaceKey(),
                 RegistryChange.ofTerminal(merchant.merchant(), 2).setRevoked(true));
         List<RegistryEntry> changed = acquirer.changeTerminals("outage-1", changes);
         acquirer.changeMerchants(
                 "outage-2", List.of(RegistryChange.ofMerchant(closed.merchant()).setRevoked(true)));
-        CLUSTER.getCluster().killNodes(gateways.subList(3, 6));
+        CLUSTER.getCluster().killNodes(List.of(gateways.get(1), gateways.get(2), gateways.get(4), gateways.get(5)));
+        CLUSTER.getCluster().wipeNode(gateways.get(1));
         CLUSTER.getCluster().wipeNode(gateways.get(4));
         CLUSTER.getCluster().startAll(_ -> {});
 

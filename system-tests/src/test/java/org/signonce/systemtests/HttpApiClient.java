@@ -102,6 +102,14 @@ final class HttpApiClient implements AutoCloseable {
         return sendRequest(builder, path, body);
     }
 
+    /** Returns the status of one attempt, which may be 503. */
+    int postOnce(int gatewayIndex, String apiKey, String path, Object body) throws Exception {
+        HttpRequest request = createRequest(gatewayIndex, apiKey, path)
+                .POST(HttpRequest.BodyPublishers.ofString(Json.format(body)))
+                .build();
+        return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
+
     Reply sendDeletion(int gatewayIndex, String apiKey, String path) throws Exception {
         return sendRequest(createRequest(gatewayIndex, apiKey, path).DELETE(), path, null);
     }

@@ -19,8 +19,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.GatewayNode;
 import org.signonce.gateway.registry.AcquirerRegistry;
 import org.signonce.gateway.replication.AcquirerGroups;
-import org.signonce.gateway.replication.PaymentIdHomes;
-import org.signonce.gateway.table.TableReplicator;
+import org.signonce.gateway.replication.TableReplicator;
 import org.signonce.gateway.table.VersionedTable;
 import org.signonce.gateway.webhook.DestinationPolicy;
 import org.signonce.gateway.webhook.Webhook;
@@ -79,7 +78,7 @@ final class AcquirerServices {
         gateway.addLogRepairer(table::repairLog);
         access = new TableAccess(
                 table,
-                new TableReplicator(environment, table, gateway.getEndpoint(), gateways),
+                new TableReplicator(environment, table, gateway.getPaymentIdHomes()),
                 gateway.getPaymentIdHomes()::areAllGatewaysUpgraded);
         registry = new AcquirerRegistry(table, tokens, gateway.getMerchantRegistry(), revocationListener);
         webhooks = new WebhookStore(table, ledger.getRouting());
@@ -94,9 +93,8 @@ final class AcquirerServices {
                 new SigningWebhookSender(
                         environment, ledger.getRouting().directory().parameters(), tokens, policy),
                 this::isAssigned);
-        PaymentIdHomes homes = gateway.getPaymentIdHomes();
         tokens.setAwaitingRevocations(TokenAuthority.RevocationSource.REGISTRY, true);
-        access.replicator().start(() -> homes.isRecovered() && !homes.areAllGatewaysUpgraded(), () -> {
+        access.replicator().start(() -> {
             tokens.setAwaitingRevocations(TokenAuthority.RevocationSource.REGISTRY, false);
             environment.schedule(WEBHOOK_START_DELAY, dispatcher::pollPeriodically);
         });

@@ -2,7 +2,7 @@ package org.signonce.gateway.http;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.signonce.gateway.table.TableReplicator;
+import org.signonce.gateway.replication.TableReplicator;
 import org.signonce.gateway.table.VersionedTable;
 
 /**
@@ -35,7 +35,9 @@ record TableAccess(VersionedTable table, TableReplicator replicator, BooleanSupp
                 if (isPublished) {
                     exchange.sendJson(view.get());
                 } else {
-                    exchange.sendError(createQuorumError("have stored the change, which may still take effect"));
+                    exchange.sendError(
+                            ApiError.ofUnavailable(
+                                    "the gateways that answer enforce the change, but a gateway group has not stored it on two gateways; repeat the request"));
                 }
             });
         });
@@ -69,14 +71,10 @@ record TableAccess(VersionedTable table, TableReplicator replicator, BooleanSupp
                 if (isCurrent) {
                     onCurrent.run();
                 } else {
-                    exchange.sendError(createQuorumError("have answered"));
+                    exchange.sendError(ApiError.ofUnavailable(
+                            "no gateway group has two recovered gateways that answer; repeat the request"));
                 }
             });
         }
-    }
-
-    private ApiError createQuorumError(String predicate) {
-        return ApiError.ofUnavailable("fewer than %d of the acquirer's gateways %s; repeat the request"
-                .formatted(replicator.getQuorumSize(), predicate));
     }
 }

@@ -4,6 +4,7 @@ import static org.signonce.gateway.replication.MemberStatus.NO_HOLDER;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.replication.HomeMethods.CopyPurpose;
@@ -13,8 +14,10 @@ import org.signonce.gateway.replication.HomeMethods.MergeReply;
 import org.signonce.gateway.store.JournalPage;
 import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.gateway.store.PaymentIdStore;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Keeps a member's table in step with those of its peers, and says with which of them it may decide. See journal/decisions/payment-id-homes.md.
@@ -50,6 +53,7 @@ final class HomeReplica {
     private final PaymentIdStore store;
     private final PeerTransport transport;
     private final List<Peer> peers;
+    private AttachedTable attachedTable = (_, _, callback) -> callback.accept(true);
     private State state = State.COPYING;
     private int holder = NO_HOLDER;
 
@@ -141,6 +145,10 @@ final class HomeReplica {
         });
         finishCopyIfComplete();
         pollPeriodically();
+    }
+
+    void attachTable(AttachedTable table) {
+        attachedTable = table;
     }
 
     boolean isReady() {
@@ -256,7 +264,7 @@ final class HomeReplica {
         long sentCancellationCount = peer.cancellationCount;
         boolean wasStopping = isStopping;
         CopyRequest request = new CopyRequest(purpose, membership.ownIndex(), store.getCursor(peer.member));
-        transport.requestCopy(membership.members().get(peer.member), request, result -> {
+        requestCopy(membership.members().get(peer.member), request, result -> {
             peer.isCallInFlight = false;
             peer.hasCallFailed = result instanceof CallResult.Failure;
             peer.isResultStale = isStopping && !wasStopping;
@@ -274,6 +282,28 @@ final class HomeReplica {
             }
             if (peer.isResultStale) {
                 pollPeer(peer);
+            }
+        });
+    }
+
+    /** Delays a reply that completes a recovery or a hand-over until the attached table is copied too, and drops it if that fails. */
+    private void requestCopy(Endpoint peer, CopyRequest request, Consumer<CallResult<CopyReply>> callback) {
+        boolean isRecovering = request.purpose() == CopyPurpose.RECOVER;
+        transport.requestCopy(peer, request, result -> {
+            if (result instanceof CallResult.Success<CopyReply>(CopyReply reply)
+                    && (reply.givesPromise() || (isRecovering && reply.page().isLast()))) {
+                // In layout 0 the attached table is empty, and a peer of the previous release does not serve it.
+                boolean isOptional = reply.status().seal() == 0;
+                attachedTable.copyFromPeer(
+                        peer,
+                        reply.givesPromise() || reply.holdsPromise(),
+                        isCopied -> callback.accept(
+                                isCopied || isOptional
+                                        ? result
+                                        : new CallResult.Failure<>(
+                                                ErrorCode.UNAVAILABLE, "cannot copy the attached table of " + peer)));
+            } else {
+                callback.accept(result);
             }
         });
     }

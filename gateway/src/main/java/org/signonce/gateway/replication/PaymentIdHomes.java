@@ -58,6 +58,25 @@ public final class PaymentIdHomes {
                         store.getTable()::getEntryCount);
     }
 
+    /** Call this in the same task of the event loop as {@link #start}, so that no peer has answered yet. */
+    void attachTable(AttachedTable table) {
+        replica.attachTable(table);
+    }
+
+    AcquirerGroups getGroups() {
+        return groups;
+    }
+
+    /** Returns whether this member has recovered, and has not promised to decide only with a peer other than {@code peer}. */
+    public boolean mayDecideWith(Endpoint peer) {
+        return replica.mayDecideWith(groups.getMembership().members().indexOf(peer));
+    }
+
+    /** Returns whether this group was added to others, and has yet to merge their payment IDs. */
+    public boolean isNewGroup() {
+        return store.getSeal() > 0 && groups.getOwnIndex() >= Math.max(1, store.getLayout());
+    }
+
     public PaymentIdDecider getDecider() {
         return router;
     }

@@ -16,7 +16,7 @@ public record TableEntry(String key, long revision, long wallMillis, String valu
             .thenComparingLong(TableEntry::wallMillis)
             .thenComparing(TableEntry::value);
 
-    static TableEntry readFrom(ByteReader reader) {
+    public static TableEntry readFrom(ByteReader reader) {
         return new TableEntry(
                 reader.readString("key", MAX_TEXT_BYTES),
                 reader.readVarint(),
@@ -24,7 +24,7 @@ public record TableEntry(String key, long revision, long wallMillis, String valu
                 reader.readString("value", MAX_TEXT_BYTES));
     }
 
-    boolean supersedes(@Nullable TableEntry other) {
+    public boolean supersedes(@Nullable TableEntry other) {
         return other == null || ORDER.compare(this, other) > 0;
     }
 

@@ -19,7 +19,7 @@ import org.signonce.runtime.storage.RecordLog;
  */
 public final class VersionedTable {
     /** Bounds the time for which a page or a step of the compaction occupies the event loop. */
-    static final int MAX_PAGE_ENTRIES = 2048;
+    public static final int MAX_PAGE_ENTRIES = 2048;
 
     private static final String LOG_NAME = "acquirer-table";
     private static final int VERSION = 1;
@@ -34,7 +34,7 @@ public final class VersionedTable {
     private record Row(TableEntry entry, long sequence) {}
 
     /** The changes up to {@code lastSequence}. */
-    record Changes(List<TableEntry> entries, long lastSequence, boolean hasMore) {}
+    public record Changes(List<TableEntry> entries, long lastSequence, boolean hasMore) {}
 
     private final Environment environment;
     private final NavigableMap<String, Row> rowsByKey = new TreeMap<>();
@@ -116,7 +116,7 @@ public final class VersionedTable {
         }
     }
 
-    void awaitDurable(Runnable onDurable) {
+    public void awaitDurable(Runnable onDurable) {
         if (log == null) {
             environment.execute(onDurable);
         } else {
@@ -124,11 +124,11 @@ public final class VersionedTable {
         }
     }
 
-    boolean isNew(TableEntry entry) {
+    public boolean isNew(TableEntry entry) {
         return entry.supersedes(findEntry(entry.key()));
     }
 
-    Changes listChanges(long afterSequence) {
+    public Changes listChanges(long afterSequence) {
         List<Row> rows = rowsBySequence.tailMap(afterSequence, false).values().stream()
                 .limit(MAX_PAGE_ENTRIES)
                 .toList();

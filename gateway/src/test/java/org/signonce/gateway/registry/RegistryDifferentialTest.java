@@ -2,7 +2,6 @@ package org.signonce.gateway.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,19 +15,29 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.SourceMutant;
-import org.signonce.gateway.table.TableReplicator;
+import org.signonce.gateway.replication.AcquirerGroups;
+import org.signonce.gateway.replication.PaymentIdHomes;
+import org.signonce.gateway.replication.PeerTransport;
+import org.signonce.gateway.replication.TableReplicator;
+import org.signonce.gateway.store.Fingerprints;
+import org.signonce.gateway.store.PaymentIdLimits;
+import org.signonce.gateway.store.PaymentIdStore;
 import org.signonce.gateway.table.VersionedTable;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.gateway.CredentialScope;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
@@ -53,6 +62,7 @@ class RegistryDifferentialTest {
     private final class Gateway {
         final TokenAuthority tokens = new TokenAuthority(new byte[TokenAuthority.SECRET_BYTES]);
         final Map<CredentialScope, Long> revocationCounts = new HashMap<>();
+        final PaymentIdHomes homes;
         final TableReplicator replicator;
         final AcquirerRegistry registry;
         final VersionedTable table;
@@ -71,8 +81,18 @@ class RegistryDifferentialTest {
                     environment, directory, new LedgerClient(environment, directory), keys.issuerKey::getPublicKey);
             table = new VersionedTable(environment, keys.networkId);
             registry = new AcquirerRegistry(table, tokens, merchants, this::addRevocations);
-            replicator = new TableReplicator(environment, table, self, endpoints);
-            replicator.start(() -> false, () -> isReady = true);
+            homes = new PaymentIdHomes(
+                    environment,
+                    keys.networkId,
+                    new AcquirerGroups(listGroups(), self),
+                    new Fingerprints(77),
+                    new PaymentIdStore(
+                            environment, keys.networkId, new PaymentIdLimits(1L << 40, 1L << 40, 200, 3, 1 << 20)),
+                    new PeerTransport(environment.getNetwork()),
+                    _ -> GatewayWeight.FULL_PERCENT);
+            homes.start();
+            replicator = new TableReplicator(environment, table, homes);
+            replicator.start(() -> isReady = true);
         }
 
         private void addRevocations(List<CredentialScope> scopes) {
@@ -102,33 +122,133 @@ class RegistryDifferentialTest {
     }
 
     @Test
-    void eitherOfTwoGroupsSufficesAndASmallerPartDoesNot() {
+    void changeDuringTheOutageOfAGroupIsEnforcedAtOnceAndConfirmedAfterwards() {
         startGateways(1, 6);
         simulation.getNetwork().isolate(endpoints.subList(0, 3));
-        assertThat(tryRequest(endpoints.get(4), createRequest(1))).isTrue();
+        Request request = createRequest(1);
+        addToModel(request);
+
+        assertThat(tryRequest(endpoints.get(4), request)).isFalse();
+        endpoints.subList(3, 6).forEach(this::assertMatchesModel);
+        assertThat(simulation.await(gateways.get(endpoints.get(4)).replicator::refreshTable))
+                .isTrue();
+
+        healAndAwaitRecovery();
+        assertThat(tryRequest(endpoints.get(4), request)).isTrue();
         simulation.getNetwork().isolate(endpoints.subList(0, 1));
-        assertThat(tryRequest(endpoints.get(1), createRequest(1))).isFalse();
+        assertThat(simulation.await(gateways.get(endpoints.getFirst()).replicator::refreshTable))
+                .isFalse();
     }
 
     @Test
-    void gatewayStartsWithAChangeAlthoughOneHolderIsDownAndTheOtherHasLostItsDisk() {
+    void gatewaysDoNotStartWhileOneHolderIsDownAndTheOtherHasLostItsDisk() {
         startGateways(1, 3);
-        List<SimulatedMachine> machines =
-                endpoints.stream().map(simulation.getMachines()::get).toList();
-        machines.get(2).losePower();
-        Request request = createRequest(1);
-        assertThat(tryRequest(endpoints.getFirst(), request)).isTrue();
-        machines.subList(0, 2).forEach(SimulatedMachine::losePower);
-        machines.get(1).replaceDisk(new SimulatedDisk());
+        stopGateway(endpoints.get(2));
+        addToModel(createRequest(1));
+        assertThat(tryRequest(endpoints.getFirst(), history.getLast())).isTrue();
+        stopGateway(endpoints.getFirst());
+        wipeGateway(endpoints.get(1));
 
         endpoints.subList(1, 3).forEach(this::bootGateway);
+        assertStartsAreSafeAndLive(endpoints.subList(1, 3));
+
+        bootGateway(endpoints.getFirst());
+        healAndAwaitRecovery();
+        endpoints.forEach(this::assertMatchesModel);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gatewayRestartsFromItsHolderOnlyIfThatHasItsChanges(boolean canHolderReadTables) {
+        restartFromHolder(canHolderReadTables);
+    }
+
+    void restartFromHolderThatCannotReadTables() {
+        restartFromHolder(false);
+    }
+
+    /** The holder misses a change that the other two confirm. Its peer then restarts with a new disk while the third is down. */
+    private void restartFromHolder(boolean canHolderReadTables) {
+        startGateways(1, 3);
+        Cancellable loss = simulation
+                .getNetwork()
+                .dropMessages(message ->
+                        message.source().equals(endpoints.get(2)) && message.hasMethod(TableReplicator.GET_CHANGES));
+        addToModel(createRequest(1));
+        assertThat(tryRequest(endpoints.getFirst(), history.getLast())).isTrue();
+        stopGateway(endpoints.getFirst());
+        if (canHolderReadTables) {
+            loss.cancel();
+        }
         simulation.runFor(Duration.ofSeconds(10));
 
-        Gateway gateway = gateways.get(endpoints.get(2));
-        boolean isSafe = !gateway.isReady || gateway.registry.findRequestDigest(request.id()) != null;
-        expectFailure(
-                "gateways that start without every holder of a change lack it",
-                () -> assertThat(isSafe).isTrue());
+        wipeGateway(endpoints.get(1));
+        bootGateway(endpoints.get(1));
+
+        assertStartsAreSafeAndLive(endpoints.subList(1, 2));
+        assertThat(gateways.get(endpoints.get(1)).isReady).isEqualTo(canHolderReadTables);
+    }
+
+    /** A new process numbers its entries from 1, below the position that the third gateway has reached in the earlier one. */
+    @Test
+    void positionInAnEarlierProcessSkipsNoChange() {
+        startGateways(1, 3);
+        for (int round = 0; round < 6; round++) {
+            completeRequest(createRequest(BULK_SIZE));
+        }
+        simulation.runFor(Duration.ofSeconds(5));
+        simulation.getNetwork().isolate(endpoints.subList(2, 3));
+        simulation.runFor(Duration.ofSeconds(5));
+        wipeGateway(endpoints.getFirst());
+        bootGateway(endpoints.getFirst());
+        assertStartsAreSafeAndLive(endpoints.subList(0, 1));
+        addToModel(createRequest(BULK_SIZE));
+        assertThat(tryRequest(endpoints.getFirst(), history.getLast())).isTrue();
+
+        stopGateway(endpoints.get(1));
+        simulation.getNetwork().heal();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertMatchesModel(endpoints.get(2));
+    }
+
+    /** The second gateway can restart from its holder alone, so a change that the holder lacks must not count on it. */
+    @Test
+    void boundGatewayConfirmsOnlyWithItsHolder() {
+        for (int coordinatorIndex = 0; coordinatorIndex < 2; coordinatorIndex++) {
+            var test = new RegistryDifferentialTest();
+            test.startGateways(1, 3);
+            test.simulation.getNetwork().isolate(test.endpoints.subList(0, 1));
+            test.simulation.runFor(Duration.ofSeconds(5));
+            test.simulation.getNetwork().heal();
+            test.simulation.getNetwork().isolate(test.endpoints.subList(2, 3));
+
+            assertThat(test.tryRequest(test.endpoints.get(coordinatorIndex), test.createRequest(1)))
+                    .as("the confirmation differs from the model")
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void newGroupStartsOnlyWithTheChangesOfAnOlderOne() {
+        startGateways(1, 3);
+        stopGateway(endpoints.get(2));
+        addToModel(createRequest(1));
+        assertThat(tryRequest(endpoints.getFirst(), history.getLast())).isTrue();
+        endpoints.subList(0, 2).forEach(this::stopGateway);
+        bootGateway(endpoints.get(2));
+
+        addMachines(3);
+        endpoints.subList(3, 6).forEach(this::bootGateway);
+        simulation.runFor(Duration.ofSeconds(10));
+        endpoints.subList(3, 6).stream()
+                .filter(endpoint -> gateways.get(endpoint).isReady)
+                .forEach(this::assertMatchesModel);
+
+        endpoints.subList(0, 2).forEach(this::bootGateway);
+        simulation.runUntil(
+                () -> gateways.values().stream().allMatch(gateway -> gateway.isReady), Duration.ofMinutes(1));
+        endpoints.forEach(this::assertMatchesModel);
     }
 
     @Test
@@ -154,39 +274,42 @@ class RegistryDifferentialTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "table/TableReplicator.java|Math.max(2, Math.ceilDiv(gatewayCount, 2))|1",
-                "table/TableReplicator.java|start.sessionId() == sessionId ? start.sequence() : 0|start.sequence()",
-                "table/VersionedTable.java|log.append(RECORD_CODEC.encode(part));|{}"
+                "replication/TableReplicator.java|groups.stream().allMatch(|groups.stream().anyMatch(|runThreeSeeds",
+                "replication/TableReplicator.java|start.sessionId() == sessionId ? start.sequence() : 0|start.sequence()|positionInAnEarlierProcessSkipsNoChange",
+                "table/VersionedTable.java|log.append(RECORD_CODEC.encode(part));|{}|runThreeSeeds",
+                "replication/TableReplicator.java|!homes.isRecovered()|false|gatewaysDoNotStartWhileOneHolderIsDownAndTheOtherHasLostItsDisk",
+                "replication/TableReplicator.java|!homes.isNewGroup()|true|newGroupStartsOnlyWithTheChangesOfAnOlderOne",
+                "replication/PaymentIdHomes.java|replica.attachTable(table);|{}|restartFromHolderThatCannotReadTables",
+                "replication/PaymentIdHomes.java|replica.mayDecideWith(groups.getMembership().members().indexOf(peer))|true|boundGatewayConfirmsOnlyWithItsHolder"
             })
-    void mutantFails(String file, String original, String replacement, @TempDir Path directory) throws Exception {
+    void mutantFails(String file, String original, String replacement, String scenario, @TempDir Path directory)
+            throws Exception {
         Class<?> mutant = new SourceMutant(directory, List.of(new SourceMutant.Edit(file, original, replacement)))
                 .reloadClass(RegistryDifferentialTest.class);
-        assertThatThrownBy(() -> SourceMutant.runScenario(mutant, "runThreeSeeds"))
+        assertThatThrownBy(() -> SourceMutant.runScenario(mutant, scenario))
                 .hasMessageContaining("differs from the model");
     }
 
     void runThreeSeeds() {
         for (long seed = 1; seed <= 3; seed++) {
-            new RegistryDifferentialTest().runScenario(seed, 3);
+            new RegistryDifferentialTest().runScenario(seed, seed == 1 ? 6 : 3);
         }
     }
 
     private void runScenario(long seed, int gatewayCount) {
         startGateways(seed, gatewayCount);
         for (int step = 0; step < STEP_COUNT; step++) {
-            // Less than half of the gateways are cut off, and they may receive the request first.
-            List<Endpoint> shuffled = new ArrayList<>(endpoints);
-            Collections.shuffle(shuffled, random);
-            List<Endpoint> isolated = shuffled.subList(0, random.nextInt((gatewayCount + 1) / 2));
-            simulation.getNetwork().isolate(isolated);
+            // Up to one gateway of each group is cut off, and it may receive the request first.
+            simulation.getNetwork().isolate(selectOnePerGroup());
             Endpoint coordinator = random.nextInt(4) == 0 && !history.isEmpty()
                     ? sendUntilSuccess(history.get(random.nextInt(history.size())))
                     : completeRequest(createRequest(random.nextInt(20) == 0 ? BULK_SIZE : 1));
             assertMatchesModel(coordinator);
             injectFault(coordinator);
-            simulation.getNetwork().heal();
-            simulation.runUntil(
-                    () -> gateways.values().stream().allMatch(gateway -> gateway.isReady), Duration.ofMinutes(1));
+            healAndAwaitRecovery();
+            if (gatewayCount > 3 && step % 10 == 0) {
+                changeWhileAGroupIsDown();
+            }
             if (step % 5 == 0) {
                 simulation.runFor(Duration.ofSeconds(10));
                 endpoints.forEach(this::assertMatchesModel);
@@ -196,35 +319,114 @@ class RegistryDifferentialTest {
 
     /** A new disk is rebuilt with all links healed, because one disk is lost at a time. */
     private void injectFault(Endpoint coordinator) {
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
             case 0 -> {
                 simulation.getMachines().values().forEach(SimulatedMachine::losePower);
                 endpoints.forEach(this::bootGateway);
             }
             case 1 -> {
-                SimulatedMachine machine = simulation.getMachines().get(coordinator);
-                machine.losePower();
-                machine.replaceDisk(new SimulatedDisk());
+                wipeGateway(coordinator);
                 simulation.getNetwork().heal();
                 bootGateway(coordinator);
                 simulation.runUntil(() -> gateways.get(coordinator).isReady, Duration.ofMinutes(1));
                 assertMatchesModel(coordinator);
             }
+            case 2 -> {
+                endpoints.forEach(this::stopGateway);
+                selectOnePerGroup().forEach(this::wipeGateway);
+                simulation.getNetwork().heal();
+                Map<Boolean, List<Endpoint>> byIsStarted =
+                        endpoints.stream().collect(Collectors.partitioningBy(_ -> random.nextInt(4) > 0));
+                byIsStarted.get(true).forEach(this::bootGateway);
+                assertStartsAreSafeAndLive(byIsStarted.get(true));
+                byIsStarted.get(false).forEach(this::bootGateway);
+            }
             default -> {}
         }
+    }
+
+    /** The group then starts while all others are down. It must have the change if that was confirmed. */
+    private void changeWhileAGroupIsDown() {
+        List<Endpoint> group = listGroups().get(random.nextInt(listGroups().size()));
+        List<Endpoint> others =
+                endpoints.stream().filter(endpoint -> !group.contains(endpoint)).toList();
+        group.forEach(this::stopGateway);
+        Request request = createRequest(1);
+        boolean isConfirmed = tryRequest(others.getFirst(), request);
+        if (isConfirmed) {
+            addToModel(request);
+        }
+        others.forEach(this::stopGateway);
+        group.forEach(this::bootGateway);
+        assertStartsAreSafeAndLive(group);
+        others.forEach(this::bootGateway);
+        healAndAwaitRecovery();
+        if (!isConfirmed) {
+            completeRequest(request);
+        }
+    }
+
+    /** Exactly the gateways that can decide payment IDs authenticate callers, and they lack no confirmed change. */
+    private void assertStartsAreSafeAndLive(List<Endpoint> started) {
+        simulation.runFor(Duration.ofSeconds(10));
+        for (Endpoint endpoint : started) {
+            Gateway gateway = gateways.get(endpoint);
+            if (gateway.isReady) {
+                assertMatchesModel(endpoint);
+            }
+            assertThat(gateway.isReady).isEqualTo(gateway.homes.isRecovered());
+        }
+    }
+
+    private void healAndAwaitRecovery() {
+        simulation.getNetwork().heal();
+        simulation.runUntil(
+                () -> listGroups().stream()
+                        .allMatch(group -> group.stream()
+                                .map(gateways::get)
+                                .allMatch(gateway -> gateway.isReady
+                                        && !gateway.homes.isNewGroup()
+                                        && gateway.homes.canReplacePeer()
+                                        && group.stream().allMatch(gateway.homes::mayDecideWith))),
+                Duration.ofMinutes(1));
+    }
+
+    private List<List<Endpoint>> listGroups() {
+        return endpoints.stream().gather(Gatherers.windowFixed(3)).toList();
+    }
+
+    private List<Endpoint> selectOnePerGroup() {
+        return listGroups().stream()
+                .filter(_ -> random.nextBoolean())
+                .map(group -> group.get(random.nextInt(group.size())))
+                .toList();
     }
 
     private void startGateways(long seed, int gatewayCount) {
         simulation = new Simulation(seed, keys.networkId);
         random = new SplittableRandom(seed);
-        for (int index = 0; index < gatewayCount; index++) {
-            endpoints.add(Endpoint.parse("acquirer@gateway-" + index + ":1"));
+        addMachines(gatewayCount);
+        endpoints.forEach(this::bootGateway);
+        healAndAwaitRecovery();
+        simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    private void addMachines(int machineCount) {
+        for (int index = 0; index < machineCount; index++) {
+            endpoints.add(Endpoint.parse("acquirer@gateway-" + endpoints.size() + ":1"));
             SimulatedMachine machine = simulation.addMachine(endpoints.getLast());
             machine.setSegmentBytes(256 << 10);
             machine.setWallClockOffset(Duration.ofHours(random.nextInt(-5, 5)));
         }
-        endpoints.forEach(this::bootGateway);
-        simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    private void stopGateway(Endpoint endpoint) {
+        simulation.getMachines().get(endpoint).losePower();
+    }
+
+    private void wipeGateway(Endpoint endpoint) {
+        stopGateway(endpoint);
+        simulation.getMachines().get(endpoint).replaceDisk(new SimulatedDisk());
     }
 
     private void bootGateway(Endpoint endpoint) {
@@ -254,6 +456,11 @@ class RegistryDifferentialTest {
     }
 
     private Endpoint completeRequest(Request request) {
+        addToModel(request);
+        return sendUntilSuccess(request);
+    }
+
+    private void addToModel(Request request) {
         history.add(request);
         for (AcquirerRegistry.Change change : request.changes()) {
             State old = model.getOrDefault(change.holder(), new State("", -1, false, 0));
@@ -268,16 +475,16 @@ class RegistryDifferentialTest {
                             isRevoked,
                             old.keyVersion() + (change.replacesKey() || (isRevoked && !old.isRevoked()) ? 1 : 0)));
         }
-        return sendUntilSuccess(request);
     }
 
     private Endpoint sendUntilSuccess(Request request) {
-        while (true) {
+        for (int attempt = 0; attempt < 100; attempt++) {
             Endpoint endpoint = endpoints.get(random.nextInt(endpoints.size()));
             if (tryRequest(endpoint, request)) {
                 return endpoint;
             }
         }
+        throw new AssertionError("100 attempts have not confirmed " + request.id());
     }
 
     private boolean tryRequest(Endpoint endpoint, Request request) {
