@@ -31,3 +31,15 @@ that those coins were released. It learns nothing about the spends that caused t
 ## Both are fixed in 0.5.0
 
 A reversal now carries the owner's signature, and [a list](../decisions/returns-through-any-gateway.md) replaces the search. Both tests pass.
+
+## The upgrade lost events
+
+**Found by** an independent tester (a model): 3 of 214,258 checks in an upgrade under load.
+
+**Cause.** 0.4.0 gives these taps their event. The list that replaced its search starts with rules version 5, so an upgraded primary found no tap that was voided earlier, unless a statement named it.
+
+**Fix.** A ledger that began before version 5 still runs the search over those taps. Their index was still written, and the event is a logged command, so every replay is unchanged. It costs such a ledger one history lookup for each released lock.
+
+**What remains of 0.4.0,** only for taps that were voided before version 5: the search's bound, and the event of an invented spend. The index does not record who reversed a tap, and cannot gain that without changing a replay.
+
+**Test.** `ActivationTest.tapThatWasVoidedUnderVersion4HasAReturnedEvent`.

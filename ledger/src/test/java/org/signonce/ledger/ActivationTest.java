@@ -14,18 +14,24 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.ledger.log.MirroredLog;
+import org.signonce.ledger.state.Command;
 import org.signonce.protocol.Capture;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.SignedHeader;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -37,6 +43,8 @@ import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PageRequest;
+import org.signonce.protocol.api.ledger.PaymentEvent;
+import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -162,6 +170,43 @@ class ActivationTest {
                 .extracting(Decision::outcome)
                 .containsExactly(Outcome.NOT_HELD);
         assertThat(ledger.getBalance(merchant)).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tapThatWasVoidedUnderVersion4HasAReturnedEvent(boolean isReleasedUnderVersion5) {
+        startVersion4Ledger();
+        lock = ledger.fundLocks(List.of(owner), 2_000, 60).getFirst();
+        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(4);
+        // More than the first search reads.
+        List<Spend> taps = IntStream.range(1000, 1040)
+                .mapToObj(offset -> ledger.createSpend(lock, offset, 1, victim).spend())
+                .toList();
+        taps.forEach(tap -> assertThat(ledger.submitAsAcquirer(new Operation.Reverse(tap), victim)
+                        .outcome())
+                .isEqualTo(Outcome.VOIDED));
+        if (isReleasedUnderVersion5) {
+            ledger.releasedMachines.clear();
+            ledger.restartAll();
+            awaitNewestRules();
+        }
+
+        var entry = new Statement.Entry(1000, 1040, Statement.RELEASED);
+        List<Statement> statements = ledger.keys.operatorKeys.stream()
+                .map(key -> Statement.sign(ledger.keys.networkId, lock.range(1000, 40), List.of(entry), key))
+                .toList();
+        ledger.<List<Decision>>call(callback ->
+                ledger.client.submitReleases(List.of(new CoinRelease(0, lock.owner(), statements)), callback));
+        ledger.restartAll();
+
+        for (Spend tap : taps) {
+            List<PaymentHistory> found = ledger.call(callback -> ledger.client
+                    .getMerchantQueries()
+                    .findPayments(PaymentQuery.parseId(null, tap.id().toString()), callback));
+            assertThat(found.getFirst().listDistinctEvents())
+                    .map(PaymentEvent::kind)
+                    .containsExactly(PaymentEvent.Kind.REVERSED, PaymentEvent.Kind.RETURNED);
+        }
     }
 
     @Test
@@ -326,6 +371,26 @@ class ActivationTest {
     private void awaitNewestRules() {
         ledger.awaitConfirmed(ledger.getSealedHeight() + 6);
         assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(5);
+    }
+
+    /** Starts a new ledger with the log that release 0.4.0 creates. One mirror keeps it from starting version 5. */
+    private void startVersion4Ledger() {
+        ledger = new SimulatedLedger(new TestNetwork(1, 5, 7), 1, 3, 1);
+        ledger.machines.forEach(SimulatedMachine::kill);
+        for (SimulatedMachine machine : ledger.machines) {
+            List<byte[]> records = List.of(
+                    Command.Genesis.of(ledger.directory, ledger.machines.indexOf(machine) / 2)
+                            .encode(),
+                    new Command.ScheduleRules(2, 1).encode(),
+                    new Command.ScheduleRules(3, 1).encode());
+            machine.replaceDisk(new SimulatedDisk());
+            ledger.simulation.awaitCompletion(
+                    onDurable -> MirroredLog.create(machine.boot().getStorage(), records, onDurable));
+            machine.kill();
+        }
+        ledger.releasedMachines.add(ledger.getMirror(2));
+        ledger.machines.forEach(ledger::start);
+        ledger.awaitReady();
     }
 
     private void loadDisks(long seed, boolean hasSnapshots) throws IOException {

@@ -26,7 +26,7 @@ import org.signonce.protocol.crypto.Hash;
  * tap whose coins were all released gets a {@code returned} event. None of this affects a batch.
  *
  * <p>The event reveals a release, so it needs proof that the owner signed the tap: the signature itself, an operator's statement that
- * names the tap, or a gateway as the sender of its reversal.
+ * names the tap, or a gateway as the sender of its reversal. Only the {@link UnlistedTaps} need none, as in release 0.4.0.
  */
 public final class ReleasedTaps {
     /** Bounds the work that follows one release. Further spends of its lock are checked when a gateway takes them. */
@@ -37,12 +37,16 @@ public final class ReleasedTaps {
     private final HistoryIndex index;
     private final SpendRecords spends;
     private final VoidedSpends voidedSpends;
+    private final UnlistedTaps unlistedTaps;
+    private final Rules rules;
     private final OpenBatch batch;
 
     ReleasedTaps(PartitionData data) {
         index = data.historyIndex();
         spends = data.spends();
         voidedSpends = data.voidedSpends();
+        unlistedTaps = new UnlistedTaps(index);
+        rules = data.rules();
         batch = data.batch();
     }
 
@@ -62,6 +66,10 @@ public final class ReleasedTaps {
             for (CoinRelease release : releases) {
                 spendIds.addAll(Releases.listNamedIds(release));
                 spendIds.addAll(voidedSpends.listOverlaps(release.getRange(), MAX_SPENDS_PER_RELEASE));
+            }
+            // A network that began with version 5 has no such taps, and saves the lookup.
+            if (!rules.isVersion5(1)) {
+                unlistedTaps.collectOverlaps(releases, spendIds);
             }
         }
         return spendIds;
@@ -107,13 +115,7 @@ public final class ReleasedTaps {
     void addVoidedTap(Spend tap) {
         index.put(HistoryIndex.Kind.VOIDED_TAP, tap.id(), tap);
         if (!batch.isVersion5()) {
-            // Nothing reads these, but a replay must write the history that release 0.4.0 wrote.
-            for (Input input : tap.inputs()) {
-                index.put(
-                        HistoryIndex.Kind.VOIDED_INPUT,
-                        input.lockId(),
-                        writer -> writer.write(tap.id()).write(input));
-            }
+            unlistedTaps.addTap(tap);
         }
     }
 
