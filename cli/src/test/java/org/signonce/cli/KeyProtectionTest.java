@@ -124,7 +124,11 @@ class KeyProtectionTest {
         assertThat(unanswered.stderr()).contains("nothing was revoked", "Repeat the command");
         assertThat(unconnected.stderr()).contains("nothing was revoked", "--offline");
         assertThat(files.readRevocations()).isEmpty();
-        runCommand("merchant", "revoke-key", merchant, secret, "--offline").requireSuccess();
+        assertThat(runCommand("merchant", "revoke-key", merchant, secret, "--offline")
+                        .requireSuccess()
+                        .stdout())
+                .contains("the key may still work")
+                .doesNotContain("Revoked.");
         assertThat(files.readRevocations()).hasSize(1);
     }
 

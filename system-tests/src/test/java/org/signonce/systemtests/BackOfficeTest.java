@@ -257,8 +257,10 @@ class BackOfficeTest {
 
         assertThat(api.probeEvidenceStream(0, revoked)).isEqualTo(401);
         waitUntil("a peer learns the list", () -> api.probeEvidenceStream(1, replacement) == 200);
-        CLUSTER.runCommand(revoke).requireSuccess();
-        waitUntil("the replacement is refused", () -> api.probeEvidenceStream(0, replacement) == 401);
+        assertThat(CLUSTER.runCommand(revoke).requireSuccess().stdout()).contains("Revoked.");
+        for (int gatewayIndex = 0; gatewayIndex < gateways.size(); gatewayIndex++) {
+            assertThat(api.probeEvidenceStream(gatewayIndex, replacement)).isEqualTo(401);
+        }
         assertThat(CLUSTER.runCommand(
                                 "merchant",
                                 "revoke-key",

@@ -171,6 +171,9 @@ class PackagingTest {
     private static List<String> listOwnClasses(Path launcher, String command) throws Exception {
         String settings =
                 runProcess(root, "env", "SIGNONCE_JAVA_OPTS=-XshowSettings:properties", launcher, command, "--help");
+        assertThat(settings)
+                .as("without it, Netty warns on a host that has only loopback")
+                .contains("io.netty.machineId");
         List<String> names = new ArrayList<>();
         for (MatchResult jarPath :
                 Pattern.compile("/\\S+\\.jar").matcher(settings).results().toList()) {

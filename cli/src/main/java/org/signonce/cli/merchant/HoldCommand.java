@@ -44,7 +44,7 @@ final class HoldCommand {
         @Option(
                 names = "--terminal",
                 paramLabel = "N",
-                description = "The terminal's number (default: ${DEFAULT-VALUE}).")
+                description = "The terminal whose API key will authorize the hold (default: ${DEFAULT-VALUE}).")
         private long terminalId = 1;
 
         @Option(

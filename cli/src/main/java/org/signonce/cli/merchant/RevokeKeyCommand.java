@@ -1,11 +1,13 @@
 package org.signonce.cli.merchant;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.Output;
@@ -17,6 +19,7 @@ import org.signonce.cluster.admin.AcquirerQueries;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.rpc.Endpoint;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,6 +28,9 @@ import picocli.CommandLine.Option;
         name = "revoke-key",
         description = "Revoke one API key; 'api-key' then issues its replacement. The acquirer runs this.")
 final class RevokeKeyCommand implements Callable<Integer> {
+    /** A gateway reads its file every second, and the lists of the other gateways every 2 s. */
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+
     @Mixin
     private final MerchantCommand.ApiKeyOptions options = new MerchantCommand.ApiKeyOptions();
 
@@ -60,20 +66,37 @@ final class RevokeKeyCommand implements Callable<Integer> {
                 options.listGatewayDirectories(Deployment::getNodeDirectory).stream()
                         .map(TokenFiles::ofDirectory)
                         .toList());
-        String text =
-                "Revoked. Copy %s to each gateway that runs on another machine.".formatted(files.getRevocationFile());
+        List<Endpoint> unconfirmed = isOffline ? null : awaitGateways(scope, count);
+        boolean isConfirmed = unconfirmed != null && unconfirmed.isEmpty();
+        String text = isConfirmed
+                ? "Revoked. Every gateway refuses the key."
+                : "The revocation is in %s, but the key may still work at %s. Copy that file to each gateway that runs on another machine; a gateway reads it every second."
+                        .formatted(files.getRevocationFile(), unconfirmed == null ? "any gateway" : unconfirmed);
         output.printResult(
                 Map.of(
                         "merchant",
                         scope.merchant(),
                         "file",
                         files.getRevocationFile().toString(),
+                        "confirmed",
+                        isConfirmed,
                         "resumed",
                         retry.isResumed()),
                 retry.isResumed()
                         ? text
                                 + "\nThis completed an earlier revocation. To revoke a key that was issued since then, run the command again."
                         : text);
+    }
+
+    /** Returns the gateways that are not known to refuse the key, or null if none can be asked. */
+    private @Nullable List<Endpoint> awaitGateways(CredentialScope scope, int count) {
+        try (AcquirerQueries admin = options.openQueries()) {
+            return admin.awaitRevocation(scope, count, CONFIRMATION_TIMEOUT);
+        } catch (IOException | ConfigException _) {
+            // Only the repetition of a run with --offline can lack these files here, and the revocation is already
+            // stored.
+            return null;
+        }
     }
 
     /** Adds the revocations that a restored list lacks. Without them, the command would revoke an old key again. */

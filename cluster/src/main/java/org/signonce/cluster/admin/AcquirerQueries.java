@@ -1,9 +1,12 @@
 package org.signonce.cluster.admin;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.cluster.TokenFiles;
@@ -18,11 +21,13 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.tls.TlsIdentity;
 
 /** The blocking queries of an acquirer's administrator. */
 public final class AcquirerQueries implements AutoCloseable {
     private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final NetworkDirectory directory;
     private final SigningKey key;
@@ -59,6 +64,39 @@ public final class AcquirerQueries implements AutoCloseable {
                 .filter(CallResult.Success.class::isInstance)
                 .map(CallResult::getOrThrow)
                 .reduce(TokenFiles::mergeRevocations);
+    }
+
+    /**
+     * Waits until each gateway has revoked {@code count} keys of {@code scope}, and returns the gateways that have not within {@code
+     * timeout} or that fail to answer.
+     */
+    public List<Endpoint> awaitRevocation(CredentialScope scope, int count, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        List<Endpoint> gateways = KeyRevocationService.listGateways(directory, organization);
+        List<CompletableFuture<Boolean>> results = gateways.stream()
+                .map(gateway -> environment.<Boolean>submit(
+                        callback -> pollRevocation(gateway, scope, count, deadlineNanos, callback)))
+                .toList();
+        return IntStream.range(0, gateways.size())
+                .filter(index -> !results.get(index).join())
+                .mapToObj(gateways::get)
+                .toList();
+    }
+
+    private void pollRevocation(
+            Endpoint gateway, CredentialScope scope, int count, long deadlineNanos, Consumer<Boolean> callback) {
+        KeyRevocationService.fetchRevocations(environment, gateway, Hash.ZERO, result -> {
+            if (!(result instanceof CallResult.Success<List<CredentialScope>>(List<CredentialScope> list))) {
+                callback.accept(false);
+            } else if (Collections.frequency(list, scope) >= count) {
+                callback.accept(true);
+            } else if (System.nanoTime() - deadlineNanos >= 0) {
+                callback.accept(false);
+            } else {
+                environment.schedule(
+                        POLL_INTERVAL, () -> pollRevocation(gateway, scope, count, deadlineNanos, callback));
+            }
+        });
     }
 
     /** Returns what the ledger shows about {@code account} and this acquirer. */

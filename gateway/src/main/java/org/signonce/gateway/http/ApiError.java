@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AcquirerKey;
+import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.rpc.CallResult;
@@ -126,6 +128,20 @@ record ApiError(
             default -> refusal.isRetryable() ? null : "payment";
         };
         return new ApiError(status, refusal.getExternalName(), refusal.getDescription(), param, refusal.isRetryable());
+    }
+
+    /** Like {@link #ofRefusal(RefusalCode)}, but names both terminals if {@code paymentId} is not of the API key's. */
+    static ApiError ofRefusal(RefusalCode refusal, GatewayCredential credential, PaymentId paymentId) {
+        return refusal == RefusalCode.WRONG_PAYMENT_ID
+                        && !credential.isMerchantWide()
+                        && credential.terminalId() != paymentId.terminalId()
+                ? ofWrongPaymentId("payment_id %s is an ID of terminal %d, but the API key is that of terminal %d"
+                        .formatted(paymentId, paymentId.terminalId(), credential.terminalId()))
+                : ofRefusal(refusal);
+    }
+
+    static ApiError ofWrongPaymentId(String message) {
+        return new ApiError(402, RefusalCode.WRONG_PAYMENT_ID.getExternalName(), message, "payment_id", false);
     }
 
     /** Returns this error of a list's item as one of the whole request. {@code item} is a path such as {@code terminals[3]}. */

@@ -21,7 +21,6 @@ import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
-import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.GatewayCredential;
@@ -84,7 +83,8 @@ final class SubmissionHandlers {
     static PaymentId requireNamedTap(Payment payment, Parameters fields) {
         PaymentId paymentId = fields.parseString("payment_id", PaymentId::parse);
         if (!payment.spend().paymentId().equals(paymentId)) {
-            throw new ApiException(ApiError.ofRefusal(RefusalCode.WRONG_PAYMENT_ID));
+            throw new ApiException(ApiError.ofWrongPaymentId("payment_id is %s, but the payment was signed for %s"
+                    .formatted(paymentId, payment.spend().paymentId())));
         }
         return paymentId;
     }
@@ -244,16 +244,21 @@ final class SubmissionHandlers {
                     public boolean onOutcome(PaymentOutcome outcome) {
                         exchange.setAdmitPercent(payments.getAdmitPercent());
                         boolean isListening = exchange.isOpen();
-                        callback.accept(translateOutcome(request.payment().spend(), outcome));
+                        callback.accept(translateOutcome(request, outcome));
                         return isListening;
                     }
                 });
     }
 
-    private static SubmissionResult translateOutcome(Spend spend, PaymentOutcome outcome) {
+    private static SubmissionResult translateOutcome(PaymentRequest request, PaymentOutcome outcome) {
+        Spend spend = request.payment().spend();
         return switch (outcome.status()) {
             case ACCEPTED -> new SubmissionResult.Accepted(PaymentView.ofAccepted(spend, null, null));
-            case REFUSED -> new SubmissionResult.Failed(ApiError.ofRefusal(Objects.requireNonNull(outcome.refusal())));
+            case REFUSED ->
+                new SubmissionResult.Failed(ApiError.ofRefusal(
+                        Objects.requireNonNull(outcome.refusal()),
+                        Objects.requireNonNull(request.credential()),
+                        spend.paymentId()));
             case TIMED_OUT -> new SubmissionResult.Failed(ApiError.TIMED_OUT);
             case PENDING, IN_PROGRESS -> new SubmissionResult.Failed(ApiError.ofPending(outcome.reason()));
         };
