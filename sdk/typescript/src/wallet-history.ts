@@ -108,9 +108,18 @@ export class History {
 
   /** Returns the ID and the spend of each hold that may still close. */
   listOpenHolds(): [Hex, Spend][] {
-    return [...this.spends.entries].filter(
-      ([id]) => this.#describeHold(id)?.state === "open" && this.findEntry(id)?.status !== "failed",
-    );
+    return [...this.spends.entries].filter(([id]) => this.#isOpenHold(id));
+  }
+
+  #isOpenHold(id: Hex): boolean {
+    return this.#describeHold(id)?.state === "open" && this.findEntry(id)?.status !== "failed";
+  }
+
+  /** Removes and returns the IDs before the newest `MAX_HISTORY_LENGTH`. An open hold stays, because a sweep counts it. */
+  #evictOldIds(): Hex[] {
+    const oldIds = this.#ids.splice(0, this.#ids.length - MAX_HISTORY_LENGTH);
+    this.#ids.unshift(...oldIds.filter((id) => this.#isOpenHold(id)));
+    return oldIds.filter((id) => !this.#isOpenHold(id));
   }
 
   #describeHold(id: Hex): HistoryEntry["hold"] {
@@ -136,7 +145,7 @@ export class History {
       timeMillis: Math.max(0, Date.now()),
     } as const;
     this.#ids.push(entry.id);
-    const oldIds = this.#ids.splice(0, this.#ids.length - MAX_HISTORY_LENGTH);
+    const oldIds = this.#evictOldIds();
     return [
       this.table.set(entry.id, { ...defaults, ...entry }),
       ...oldIds.flatMap((id) => [

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.FundingPage;
@@ -33,6 +34,7 @@ final class HistoryLog {
     private static final int REFUSAL_FORMAT = 3;
     private static final int FUNDING_FORMAT = 4;
     private static final int MAX_CODE_BYTES = 64;
+    private static final int MAX_CONCURRENT_READS = 10_000;
 
     private final NetworkId networkId;
     private final LogSeal seal;
@@ -163,7 +165,14 @@ final class HistoryLog {
 
     /** Returns up to {@code limit} listed records, newest first. */
     CompletableFuture<List<HistoryRecord>> readNewest(int limit) {
-        return readListed(List.copyOf(positionsByKey.reversed().values()), limit, new ArrayList<>());
+        return readMatching(
+                List.copyOf(positionsByKey.reversed().values()), HistoryRecord::isListed, limit, new ArrayList<>());
+    }
+
+    /** Returns all records of holds that were open when they were written. It reads the whole log. */
+    CompletableFuture<List<HistoryRecord>> readHolds() {
+        return readMatching(
+                List.copyOf(positionsByKey.values()), HistoryRecord::isHeld, MAX_RECORDS, new ArrayList<>());
     }
 
     /** Completes when all records are durable, and frees the space of evicted ones. */
@@ -184,9 +193,9 @@ final class HistoryLog {
         return sealed;
     }
 
-    private CompletableFuture<List<HistoryRecord>> readListed(
-            List<Long> positions, int limit, List<HistoryRecord> listed) {
-        int count = Math.min(positions.size(), limit - listed.size());
+    private CompletableFuture<List<HistoryRecord>> readMatching(
+            List<Long> positions, Predicate<HistoryRecord> filter, int limit, List<HistoryRecord> listed) {
+        int count = Math.min(positions.size(), Math.min(MAX_CONCURRENT_READS, limit - listed.size()));
         if (count == 0) {
             return CompletableFuture.completedFuture(listed);
         }
@@ -194,8 +203,8 @@ final class HistoryLog {
                         .map(this::readRecord)
                         .toList())
                 .thenCompose(records -> {
-                    records.stream().filter(HistoryRecord::isListed).forEach(listed::add);
-                    return readListed(positions.subList(count, positions.size()), limit, listed);
+                    records.stream().filter(filter).forEach(listed::add);
+                    return readMatching(positions.subList(count, positions.size()), filter, limit, listed);
                 });
     }
 

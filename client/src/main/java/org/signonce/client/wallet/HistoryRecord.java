@@ -119,6 +119,10 @@ record HistoryRecord(HistoryEntry entry, @Nullable Spend spend) implements Encod
                 spend);
     }
 
+    boolean isHeld() {
+        return entry.state() == HistoryEntry.State.HELD;
+    }
+
     static boolean isPaid(SpendStatus status) {
         Decision decision = status.certificate();
         return decision != null && !decision.outcome().isRefusal() && status.reversal() == null;

@@ -58,17 +58,14 @@ record WalletHistory(WalletContext context) {
 
     /** Returns the total of the holds that the ledger has not closed, those of the key's other devices included. */
     CompletableFuture<Long> fetchHeldAmount() {
-        return readRecords(MAX_LIMIT)
-                .thenCompose(records -> updateRecords(
-                        records.stream().filter(WalletHistory::isHeld).toList()))
+        return context.store()
+                .history
+                .readHolds()
+                .thenCompose(this::updateRecords)
                 .thenApply(records -> records.stream()
-                        .filter(WalletHistory::isHeld)
+                        .filter(HistoryRecord::isHeld)
                         .mapToLong(record -> record.entry().amount())
                         .sum());
-    }
-
-    private static boolean isHeld(HistoryRecord record) {
-        return record.entry().state() == HistoryEntry.State.HELD;
     }
 
     static List<HistoryEntry> listEntries(List<HistoryRecord> records) {
