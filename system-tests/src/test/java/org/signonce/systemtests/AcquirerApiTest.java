@@ -318,8 +318,9 @@ class AcquirerApiTest {
                 () -> failing.listMessageIds().size() > 1
                         && !silent.listMessageIds().isEmpty());
         assertThat(Set.copyOf(failing.listMessageIds())).hasSize(1);
-        for (int gateway : List.of(0, 3)) {
-            waitUntil("both groups have a cursor after the events", () -> {
+        // Any gateway may take over, and a list makes only the one that serves it copy the newest cursor.
+        for (int gateway : List.of(0, 1, 2, 3, 4, 5)) {
+            waitUntil("each gateway has a cursor after the events", () -> {
                 JsonNode listed = api.sendRequest(gateway, acquirerKey, "/v1/acquirer/webhooks", null)
                         .requireSuccess();
                 return acquirer.readEvents(listed.at("/webhooks/0/cursor").asText(), 10)
