@@ -178,12 +178,12 @@ It was stopped in the drain, so its history was not checked. It did not answer t
 
 The stages' medians were 21 ms for the batch, 83 for the quorum, 9 for the payment ID and 36 for the outbox. Releases stayed at 12 to 45 a second for a gateway, so the bound on further attempts held.
 
-## What stands in the way
+### What stood in the way after run 4
 
 - **One ledger partition collapsed and did not recover.** In run 4 its event loop was 90 to 98% busy from the first measured second, and a receipt took 13 to 29 s. It settled 417,000 of its lane's 3.4 million accepted payments; the others
   stayed in the outboxes. Two minutes after the load it still settled almost none, and 260,000 voided spends were listed. A profile then had 20% of the loop in guarantors' lock lookups, 19% in signing lock proofs for returns, and 22% in receiving requests.
   My reading, not tested: a late partition publishes no receipts, so 60 operators fall back to lookups, and returns that time out ask for their proofs again. Both keep it late. A second partition settled 2.1 million where the healthy ones settled 4.9.
-  Certificates must go before queries, proofs must be signed off the loop, and work whose caller has given up must not be started.
+  The samples later showed that [reversals began it](../bugs/late-partition-stayed-late.md), a minute before any lookup. Certificates must go before queries, proofs must be signed off the loop, and work whose caller has given up must not be started.
 - **A slow gateway slows every lane.** It is a home of payment IDs for all of them. With some gateway 40 to 59% withheld in every 10 s, payments waited 10 to 20 ms for their IDs after the quorum, against 0 to 3 in run 3.
 - **Failure doubles the load.** Four of five failed taps are tried again, and each also needs a reversal and a return. Once the median tap nears 200 ms, the network stays there.
 - **The margin is small on these hosts.** A calm tap takes 105 ms, so a machine at half speed brings its taps near the deadline. Of 105 ms, 49 are the quorum and 18 the outbox, in sequence.
@@ -241,9 +241,73 @@ can spill to two others. With an operator's three nodes on one machine, that mac
 
 The fleet now has eight lanes of 15,000/s, with gateways of 6 cores. Terminals no longer repeat taps while their lane is slow, and returns wait during an overload. The question: is a slow network now stable, and does it survive the four faults?
 
+### Result (71514906)
+
+It was stable at 30,000/s. The history had nothing unsettled and one kind of violation: **473,157 of 2.77 million failed taps returned one or two batches late**, after the loss of the site.
+
+| Seconds | Event | Success in each 10 s | p50, ms |
+|---|---|---|---|
+| 0 to 100 | A gateway paused for 5 s, and a ledger mirror lost power | 0.83 to 0.99 | 91 to 115 |
+| 105 to 139 | A gateway lost power | 0.78 to 0.87 | 96 to 107 |
+| 170 to 230 | One site's servers paused | **0.06 to 0.11** | 250 |
+
+Until the loss of the site, the failures were at load generators whose hosts withheld their CPU. Each generator's success in each 10 s, by that share:
+
+| Withheld | Intervals in the first 170 s | Success in the first 100 s | In the next 70 s |
+|---|---|---|---|
+| Under 10% | 85 | 0.9997 | 0.9988 |
+| 10 to 40% | 37 | 0.96 to 0.9997 | 0.70 to 0.99999 |
+| 40% or more | 31 | 0.79 to 0.81 | 0.47 to 0.94 |
+
+Without the site, exactly 36 operators count, so every vote waits for the slowest. Two operators on hosts that withheld 50 to 58% took 110 to 146 ms, where the others took 15 to 65.
+
+**This fleet flatters the guarantors.** An operator's three replicas share one machine, so a commit waits for one host and not for the slowest of three, and 3 million wallets need no standby copies.
+
 ## Run 5: ten minutes at the peak
 
 The question: does the whole fleet, with eight lanes, hold the first phase of `carvel.json` as shipped, with all its faults, and is its history right? Only it has 40 million locks, checkpoints, standby copies and all lanes' homes of payment IDs.
+
+### Result (a1f10ca6)
+
+The fleet had 310 machines. The servers had 908 cores, and I gave the 30 generators 6 cores each, which made **1,088 and so exceeded the target's 1,000**.
+
+**The success fell from 0.85 to about 0.25 within seven minutes.** At 450 s a generator ended the run, because a late ledger partition had refused its poll of races for three minutes. So **the history was not checked**.
+
+| Seconds | Accepted/s, late ones included | Success in each 10 s | p50, ms | Quorum, mean in ms |
+|---|---|---|---|---|
+| The ramp, at 70,000 to 85,000/s | | Not recorded | | 47 |
+| 0 to 50 | 113,000 to 119,000 | 0.78 to 0.89 | 146 to 178 | 70 to 91 |
+| 50 to 280 | 80,000 to 116,000 | 0.39 to 0.88 | 158 to 230 | 83 to 137 |
+| 280 to 440 | 37,000 to 91,000 | 0.14 to 0.49 | 200 to 252 | 120 to 137 |
+
+From 13 to 53 s. Each cell gives the median, the 90th percentile and the highest machine, in percent:
+
+| | Gateways | Ledger and watchtowers | Guarantors | Generators |
+|---|---|---|---|---|
+| Computing in Java, of all cores | 24 / 26 / 28 | 27 / 38 / 51 | 28 / 35 / 40 | 16 / 19 / 24 |
+| Sending | 24 / 27 / 30 | 10 / 14 / 17 | 9 / 11 / 15 | 15 / 17 / 19 |
+| Withheld by the host | 9 / 27 / 39 | 5 / 46 / 52 | 8 / 33 / 58 | 12 / 32 / 60 |
+| Idle with a disk request pending | 1 / 2 / 2 | 1 / 1 / 4 | 2 / 2 / 6 | 1 / 2 / 2 |
+| Idle | 41 / 44 / 45 | 53 / 81 / 81 | 50 / 69 / 92 | 55 / 63 / 76 |
+| The busiest thread, of one core | 58 / 63 / 64 | 23 / 62 / 68 | 42 / 51 / 66 | 34 / 41 / 51 |
+
+The stages' medians and 99th percentiles were then 11 and 46 ms for the batch, 3 and 29 for validation, **75 and 151 for the quorum**, 0 and 57 for the payment ID, and 27 and 85 for the outbox.
+
+**The guarantors' one event loop is the limit, on half-idle machines.** Medians and 90th percentiles of the 240 nodes:
+
+| Second | Locks, millions | Log, MB/s | Event loop, percent | A commit, ms | Idle, percent |
+|---|---|---|---|---|---|
+| The ramp | 2 | 4 | 29 / 37 | 8 / 18 | 59 / 74 |
+| 10 | 4 | 6 | 40 / 50 | 15 / 27 | 51 / 73 |
+| 100 | 9 | 17 | 56 / 67 | 20 / 33 | 48 / 68 |
+| 300 | 14 | 22 | 61 / 74 | 25 / 46 | 49 / 70 |
+| 400 | 16 | 20 | 59 / 72 | 30 / 46 | 47 / 68 |
+
+With an operator's replicas on one machine, a commit took 3 ms. Here it waits for three loops on three hosts. In one node's profile, standby copies took 10 to 15 points of the loop, the sweep 3 to 9, checkpoints 2 to 5 and the backups' settlements 2 to 6, and a page of a copy is one
+task of several milliseconds. I had [tried smaller pages](../decisions/standby-copies.md#smaller-pages) on an unstarved machine and dismissed this cost; that was the wrong test. Resident memory stayed at 3.4 GB, nearly all of it the initial heap.
+The two guarantors that lost power were ready 15 and 21 s after their restart.
+
+The generators had only two load threads each, so their four further cores did not help them on a starved host. A worker on its own machine now has twice as many.
 
 ## Run 6: which rate holds
 
