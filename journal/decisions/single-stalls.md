@@ -94,3 +94,16 @@ Single runs of 7480d36f with the shipped workloads, shortened with `--duration`.
 I had suspected the 10 ms batches of using up the slack. They cost a tenth more CPU, but the success is the same with 30 ms. In `stalls` the success fell below 0.2 while two guarantors warmed up, and again while a gateway did,
 which took 45 s. `chaos` kept the machine 80 to 86% busy during its restarts. So the next step is a warm-up that yields to the other nodes of its machine, or a restarted node on cores of its own.
 `fallback` and `respend` were not run at this size.
+
+### With gateway weights and the later admission rule
+
+`stalls` ran for 80 s on a quiet machine, with the commits alternating. **There are only two runs of each**, and each seed draws other faults, so they show no gain.
+
+| Commit | Seed | Success | Worst 10 s | Late returns |
+|---|---|---|---|---|
+| f007e6aa | 448008790 | 0.946 | 0.66 | 0 |
+| abc06ca5 | 481177037 | 0.818 | 0.31 | **56,883** |
+| f007e6aa | 726163128 | 0.776 | 0.22 | 12 |
+| abc06ca5 | 984904060 | 0.793 | 0.35 | 0 |
+
+Every second below 0.99 lay within 20 s after the run's one kill or restart of a gateway. Guarantors' restarts failed nothing, so my guess about their warm-up was wrong. The success drops at the kill, recovers, and drops again 10 to 14 s later. The cause was not isolated.

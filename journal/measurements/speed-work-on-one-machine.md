@@ -40,3 +40,14 @@ The last two had a contended host. On a quiet machine, the same three-site run h
 - 80,000/s with bursts leaves about 260 µs for a transfer, and it takes 485. No part is larger than a fifth. A terminal's request costs about 40 µs at each end, mostly in the kernel; the seven signature checks take about 90;
   and each commit needs three [wake-ups](../decisions/wake-ups.md) of 25 to 45 µs.
 - The load generator takes a quarter of the machine's work, and several times as much in an overload, when the servers need the cores.
+
+## With holds, offline gates, the acquirer's API and gateway weights
+
+`gates.json` ran at 30,000/s for 30 s, alternating, on a host that was contended in every run. No run had a violation.
+
+| Commit | Servers' CPU per transfer, µs | Success | CPU time that the host withheld, s |
+|---|---|---|---|
+| f007e6aa | 613, 471, 359 | 0.61, 0.79, 1 | 568, 583, 180 |
+| 088ff1e5 | 391, 450 | 1, 1 | 213, 824 |
+
+**These runs cannot show whether the features stay within 3%.** The least contended run of each differs by +8.9%, but the load generator's CPU also rose by 18%, and the later commit's own runs differ by 15%.

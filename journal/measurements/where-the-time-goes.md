@@ -312,3 +312,37 @@ The generators had only two load threads each, so their four further cores did n
 ## Run 6: which rate holds
 
 The question: with machine faults and within 1,000 cores, does the whole fleet hold half of the peak, and three quarters? And is its history right? Run 5 ended before the check.
+
+### Result (9bcf6f59)
+
+The fleet had 310 machines with 998 cores, since the generators had 3 each. The checker read the whole history, with 27,843 races and 848,191 conflict probes, and found **no violation and nothing unsettled**. No spend had two certificates, so the time of evidence was not measured.
+
+| Offered/s | Seconds | Faults, beside 14 shard changes | Accepted in time, per second | Success | Worst 10 s | p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| 60,150 | 150 | Six: three guarantors, a ledger primary, a gateway and a watchtower | 60,125 | **0.9992** | 0.988 | 81 / 133 |
+| 90,225 | 100 | Five: two gateways, a ledger primary, a guarantor and a watchtower | 89,925 | **0.9951** | 0.975 | 95 / 223 |
+
+**The hosts were much quieter than in run 5**, so the two runs do not isolate the rate. Generators whose hosts withheld 30% or more had 99% of the first phase's failures and 55% of the second's. Those with under 10% had a success of 0.99999 and 0.9990.
+
+At 90,225/s, in percent: median / 90th percentile / highest machine.
+
+| | Gateways | Ledger and watchtowers | Guarantors | Generators |
+|---|---|---|---|---|
+| Computing in Java | 20 / 22 / 23 | 23 / 25 / 42 | 27 / 34 / 39 | 21 / 24 / 26 |
+| Sending | 25 / 28 / 36 | 11 / 14 / 15 | 10 / 12 / 31 | 26 / 26 / 29 |
+| Withheld by the host | 2 / 8 / 44 | 1 / 6 / 11 | 1 / 5 / 33 | 1 / 9 / 36 |
+| Idle with a disk request pending | 2 / 2 / 2 | 1 / 1 / 1 | 2 / 3 / 4 | 2 / 2 / 3 |
+| Idle | 49 / 52 / 55 | 63 / 85 / 86 | 58 / 74 / 92 | 50 / 53 / 57 |
+| The busiest thread, of one core | 48 / 51 / 52 | 15 / 35 / 35 | 37 / 50 / 60 | 22 / 24 / 27 |
+
+The stages' medians and 99th percentiles were 9 and 22 ms for the batch, 3 and 11 for validation, 44 and 71 for the quorum, 0 and 12 for the payment ID, and 17 and 40 for the outbox. The set-up took about two minutes, and the drain and the check together four.
+
+## What stands in the way
+
+- **A guarantor's event loop also does its background work.** At the peak, copies, sweeps and checkpoints take it from 40 to over 60% once a node has 9 million locks, while half of the machine is idle. A commit waits for three such loops, and a vote for 36 operators.
+  That work must yield to votes or leave the loop. Twice as many nodes on the same machines would also halve each loop's load. Neither was tried. Test either with the replicas on separate, starved machines and with large tables.
+- **A lost site leaves exactly 36 operators**, so the most starved machine of 144 sets every tap's latency. The whole fleet has not run that phase, and two lanes failed it.
+- **A gateway's tunnel** is 75 to 88% busy at the peak, with packets.
+- **Load generators** fail their own taps when a host withholds over 30%, and 1,000 cores leave them no more headroom.
+- **Returns are late** when millions of taps have failed.
+- Ten minutes at the peak have not been completed, and twice the peak has not been run.

@@ -112,13 +112,13 @@ final class ReleaseTimer {
             }
             if (isConsumed) {
                 finished.add(race);
-                reversedRaces.remove(race);
             } else if (hasTimedOut(race)) {
                 recordTime(race, "races.unreleased", endNanos);
                 reversedRaces.remove(race);
             }
         }
         Map<Spend, SpendStatus> statuses = fetchStatuses(finished);
+        reversedRaces.removeAll(finished);
         for (Race race : finished) {
             if (race.spends.stream().map(statuses::get).allMatch(status -> status.certificate() == null)) {
                 recordTime(race, "races.released", endNanos);
