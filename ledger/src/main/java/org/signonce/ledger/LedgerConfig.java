@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.BlockFile;
-import org.signonce.ledger.state.PartitionView;
+import org.signonce.ledger.state.query.PartitionView;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.Operation;

@@ -30,8 +30,8 @@ import org.signonce.ledger.service.SettlementFeedService;
 import org.signonce.ledger.service.SpendFeedService;
 import org.signonce.ledger.service.SubmissionQueue;
 import org.signonce.ledger.service.SubmissionService;
-import org.signonce.ledger.state.Command;
-import org.signonce.ledger.state.PartitionState;
+import org.signonce.ledger.state.command.Command;
+import org.signonce.ledger.state.command.PartitionSetup;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.SealedBatch;
@@ -147,7 +147,7 @@ public final class LedgerNode implements Node {
         long hashSeed = environment.getRandom().nextLong();
         Partition started = new Partition(
                 environment,
-                new PartitionState.Setup(routing, partitionIndex, ledgerKey, hashSeed),
+                new PartitionSetup(routing, partitionIndex, ledgerKey, hashSeed),
                 streams,
                 history,
                 space,

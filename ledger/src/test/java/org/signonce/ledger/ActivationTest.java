@@ -23,7 +23,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.PaymentHistory;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.ledger.log.MirroredLog;
-import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.command.Command;
 import org.signonce.protocol.Capture;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;

@@ -3,15 +3,15 @@ package org.signonce.ledger.service;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.signonce.ledger.state.Command;
-import org.signonce.ledger.state.PartitionState;
+import org.signonce.ledger.state.command.Command;
+import org.signonce.ledger.state.command.PartitionSetup;
 import org.signonce.protocol.Capture;
 import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.NetworkId;
 
 /** Decodes a submission of captures and checks its one signature. Thread-safe. */
-record CaptureVerifier(PartitionState.Setup setup) {
+record CaptureVerifier(PartitionSetup setup) {
     SubmissionVerifier.Verified verifyCaptures(byte[] submission) {
         NetworkId networkId = setup.routing().directory().parameters().networkId();
         Endorsement endorsement = Endorsement.CODEC.decode(networkId, submission);

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.signonce.ledger.state.PartitionState;
+import org.signonce.ledger.state.command.PartitionSetup;
 import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.FundsQuery;
@@ -56,7 +56,7 @@ final class FundsWatches {
     void register() {
         partition.addChangeListener(result -> wakeWatches(result.fundedOwners()));
         environment.getNetwork().register(LedgerMethods.WATCH_FUNDS, (caller, query, responder) -> {
-            PartitionState.Setup setup = partition.getSetup();
+            PartitionSetup setup = partition.getSetup();
             if (setup.routing().getLockPartition(query.committeeId(), query.owner()) != setup.partition()) {
                 responder.fail(
                         ErrorCode.INVALID_ARGUMENT,

@@ -11,9 +11,9 @@ import org.signonce.ledger.history.StreamReader;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.replica.SnapshotHead;
-import org.signonce.ledger.state.Command;
-import org.signonce.ledger.state.CommandProgress;
 import org.signonce.ledger.state.PartitionState;
+import org.signonce.ledger.state.command.Command;
+import org.signonce.ledger.state.command.CommandProgress;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.runtime.storage.RecordLog;
 

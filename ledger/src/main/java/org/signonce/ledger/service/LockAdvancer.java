@@ -2,7 +2,7 @@ package org.signonce.ledger.service;
 
 import java.time.Duration;
 import java.util.BitSet;
-import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.command.Command;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.Access;

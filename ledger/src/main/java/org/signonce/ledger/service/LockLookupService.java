@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.history.DataNotLoaded;
-import org.signonce.ledger.state.PartitionView;
+import org.signonce.ledger.state.query.PartitionView;
 import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.MirroredLog;
 import org.signonce.ledger.replica.SnapshotFollower;
-import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.command.Command;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Vote;

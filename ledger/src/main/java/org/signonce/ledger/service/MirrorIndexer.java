@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.StreamReader;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.replica.SnapshotHead;
-import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.command.Command;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DiskSpace;
-import org.signonce.ledger.state.PartitionView;
+import org.signonce.ledger.state.query.PartitionView;
 import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.Operation;

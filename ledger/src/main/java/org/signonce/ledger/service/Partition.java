@@ -15,10 +15,11 @@ import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.log.MirroredLog;
 import org.signonce.ledger.replica.HistoryReplica;
 import org.signonce.ledger.replica.SnapshotHead;
-import org.signonce.ledger.state.Command;
-import org.signonce.ledger.state.CommandProgress;
 import org.signonce.ledger.state.PartitionState;
-import org.signonce.ledger.state.PartitionView;
+import org.signonce.ledger.state.command.Command;
+import org.signonce.ledger.state.command.CommandProgress;
+import org.signonce.ledger.state.command.PartitionSetup;
+import org.signonce.ledger.state.query.PartitionView;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.ledger.store.ReadSet;
@@ -43,7 +44,7 @@ public final class Partition {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private final Environment environment;
-    private final PartitionState.Setup setup;
+    private final PartitionSetup setup;
     private final StreamStore store;
     private final HistoryReplica replica;
     private final DiskSpace diskSpace;
@@ -69,7 +70,7 @@ public final class Partition {
 
     public Partition(
             Environment environment,
-            PartitionState.Setup setup,
+            PartitionSetup setup,
             StreamStore store,
             HistoryReplica replica,
             DiskSpace diskSpace,
@@ -161,7 +162,7 @@ public final class Partition {
         return state;
     }
 
-    PartitionState.Setup getSetup() {
+    PartitionSetup getSetup() {
         return setup;
     }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.signonce.ledger.state.PartitionView;
+import org.signonce.ledger.state.query.PartitionView;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.AcquirerStatus;
 import org.signonce.protocol.api.ledger.OperatorRecord;

@@ -11,7 +11,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.signonce.ledger.state.VoidedSpends;
+import org.signonce.ledger.state.spend.VoidedSpends;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
 import org.signonce.protocol.api.ledger.ReturnTiming;

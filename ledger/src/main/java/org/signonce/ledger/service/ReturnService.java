@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.signonce.ledger.state.VoidedSpends;
+import org.signonce.ledger.state.spend.VoidedSpends;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReturnTiming;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.signonce.client.ledger.LedgerRouting;
-import org.signonce.ledger.state.PendingReversalKey;
+import org.signonce.ledger.state.acquirer.PendingReversalKey;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.HistoryExtent;
 import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.replica.SnapshotHead;
-import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.command.Command;
 import org.signonce.ledger.store.LongTable;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.codec.ByteReader;

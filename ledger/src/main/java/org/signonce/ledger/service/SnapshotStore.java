@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.replica.HistoryReplica;
 import org.signonce.ledger.replica.SnapshotHead;
-import org.signonce.ledger.state.Command;
 import org.signonce.ledger.state.PartitionState;
+import org.signonce.ledger.state.command.Command;
+import org.signonce.ledger.state.command.PartitionSetup;
 import org.signonce.ledger.store.LongTable;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -80,7 +81,7 @@ final class SnapshotStore {
         }
     }
 
-    SnapshotStore(Environment environment, PartitionState.Setup setup, HistoryReplica replica, long minIntervalBytes) {
+    SnapshotStore(Environment environment, PartitionSetup setup, HistoryReplica replica, long minIntervalBytes) {
         this.environment = environment;
         this.replica = replica;
         this.minIntervalBytes = minIntervalBytes;

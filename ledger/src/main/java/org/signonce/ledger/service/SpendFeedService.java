@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import org.signonce.ledger.state.SpendFeed;
+import org.signonce.ledger.state.spend.SpendFeed;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.api.ledger.SettledRange;
 import org.signonce.protocol.api.ledger.SpendFeedCursor;

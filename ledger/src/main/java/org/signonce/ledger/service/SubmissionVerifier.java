@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
-import org.signonce.ledger.state.Command;
+import org.signonce.ledger.state.command.Command;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.CoinRelease;

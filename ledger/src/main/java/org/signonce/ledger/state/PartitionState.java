@@ -7,6 +7,33 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.state.acquirer.PendingReversalKey;
+import org.signonce.ledger.state.batch.ClosedBatch;
+import org.signonce.ledger.state.batch.ExportBlock;
+import org.signonce.ledger.state.batch.LockLeaf;
+import org.signonce.ledger.state.batch.OpenBatch;
+import org.signonce.ledger.state.command.Arrival;
+import org.signonce.ledger.state.command.Command;
+import org.signonce.ledger.state.command.CommandProgress;
+import org.signonce.ledger.state.command.Credit;
+import org.signonce.ledger.state.command.PartitionSetup;
+import org.signonce.ledger.state.command.Rules;
+import org.signonce.ledger.state.data.Notes;
+import org.signonce.ledger.state.data.PartitionData;
+import org.signonce.ledger.state.data.RegisteredTransfers;
+import org.signonce.ledger.state.hold.Holds;
+import org.signonce.ledger.state.lock.AdvanceQueue;
+import org.signonce.ledger.state.operation.FinalRefusals;
+import org.signonce.ledger.state.operation.OperationRunner;
+import org.signonce.ledger.state.operation.PolicyPublisher;
+import org.signonce.ledger.state.operation.Settlement;
+import org.signonce.ledger.state.operation.UnfundedOperations;
+import org.signonce.ledger.state.query.PartitionView;
+import org.signonce.ledger.state.reversal.EarlyReversalScanner;
+import org.signonce.ledger.state.reversal.ReleasedTaps;
+import org.signonce.ledger.state.reversal.Releases;
+import org.signonce.ledger.state.reversal.Reversals;
+import org.signonce.ledger.state.spend.VoidedSpends;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.LongTable;
@@ -28,7 +55,6 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
-import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.directory.NetworkDirectory;
 
 /**
@@ -38,16 +64,13 @@ import org.signonce.runtime.directory.NetworkDirectory;
  * ApplyCredits} commands, {@code FinishBatch} and {@code SealBatch}, in this order, while the next batch is already open.
  */
 public final class PartitionState {
-    /** The {@code hashSeed} affects neither a decision nor the history. */
-    public record Setup(LedgerRouting routing, int partition, SigningKey ledgerKey, long hashSeed) {}
-
     /**
      * @param hasChanged false if the command had no effect, so that it need not be logged
      * @param fundedOwners the owners that received a lock or a return
      */
     public record Result(List<Decision> decisions, boolean hasChanged, List<PublicKey> fundedOwners) {}
 
-    private final Setup setup;
+    private final PartitionSetup setup;
     private final NetworkParameters parameters;
     private final HistoryFile history;
     private final PartitionData data;
@@ -63,7 +86,7 @@ public final class PartitionState {
     private final Prefetcher prefetcher;
     private @Nullable ClosedBatch closedBatch;
 
-    public PartitionState(Setup setup, HistoryFile history) {
+    public PartitionState(PartitionSetup setup, HistoryFile history) {
         this.setup = setup;
         this.parameters = setup.routing().directory().parameters();
         this.history = history;

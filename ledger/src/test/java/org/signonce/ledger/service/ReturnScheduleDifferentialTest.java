@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.signonce.ledger.state.VoidedSpends;
+import org.signonce.ledger.state.spend.VoidedSpends;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.ledger.ReturnObstacle;

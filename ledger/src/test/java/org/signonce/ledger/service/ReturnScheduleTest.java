@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.signonce.ledger.state.VoidedSpends;
+import org.signonce.ledger.state.spend.VoidedSpends;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
