@@ -36,6 +36,7 @@ final class ExportAudit {
     private static final Domain ENTRIES_DOMAIN = new Domain("ledger/entries");
 
     final Map<Hash, Decision> certificateDecisions = new HashMap<>();
+    final Map<Input, Long> releaseHeights = new HashMap<>();
     final Map<PublicKey, Long> balances = new HashMap<>();
     final Map<PublicKey, Long> returnBalances = new HashMap<>();
 
@@ -156,7 +157,7 @@ final class ExportAudit {
                 returnBalances.computeIfPresent(
                         spend.owner(), (_, balance) -> balance + spend.amount() - capturedAmount);
             }
-            case 24 -> applyRelease(entry);
+            case 24 -> applyRelease(entry, height);
             case 32, 40 -> balances.merge(PublicKey.readFrom(entry), entry.readVarint(), Long::sum);
             case 17 -> {
                 entry.skip(Hash.BYTES);
@@ -243,13 +244,15 @@ final class ExportAudit {
         }
     }
 
-    private void applyRelease(ByteReader entry) {
+    private void applyRelease(ByteReader entry, long height) {
         Hash lockId = Hash.readFrom(entry);
         Committee.readId(entry);
         entry.skip(PublicKey.BYTES);
         IntervalSet coins = IntervalSet.readFrom(entry);
         for (int index = 0; index < coins.getIntervalCount(); index++) {
-            debitLock(new Input(lockId, coins.getStart(index), coins.getEnd(index) - coins.getStart(index)));
+            Input range = new Input(lockId, coins.getStart(index), coins.getEnd(index) - coins.getStart(index));
+            debitLock(range);
+            releaseHeights.put(range, height);
         }
     }
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,8 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
+import org.signonce.runtime.simulated.DelayRange;
+import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** The list of voided spends and the {@code returned} events, against a model that holds the state of each coin. */
 class VoidedSpendListTest {
@@ -84,7 +89,7 @@ class VoidedSpendListTest {
         assertThat(model.listReturnedIds(0)).isNotEmpty();
     }
 
-    /** A release examines 1,024 spends of its lock at once. */
+    /** A release examines 1,024 spends of its lock at once, and the end of its batch the others. */
     @ParameterizedTest
     @ValueSource(ints = {1_024, 1_025, 1_500})
     void everyTapOfOneReleaseGetsItsEvent(int tapCount) {
@@ -95,11 +100,58 @@ class VoidedSpendListTest {
                 .toList();
         ledger.<List<Decision>>call(callback -> ledger.acquirerClient.submitOperations(reversals, callback));
 
-        releaseCoins(locks.getFirst(), locks.getFirst().range(0, tapCount));
+        long height = releaseCoins(locks.getFirst(), locks.getFirst().range(0, tapCount));
 
-        assertThat(listReturnedIds(merchants.getFirst())).hasSize(1_024);
         assertThat(takeAllSpends(acquirers.getFirst())).isEmpty();
         assertThat(listReturnedIds(merchants.getFirst())).hasSize(tapCount).doesNotHaveDuplicates();
+        assertThat(listReturnedEvents(merchants.getFirst()))
+                .allMatch(event -> event.position().height() == height);
+    }
+
+    /** The taps are on disk only, so an event waits for a slow read. Every second run also cuts the power between two records. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void eventIsInTheBatchOfItsReleaseOrItsLaterReversal(long seed) {
+        startLedger(seed, LOCK_AMOUNT, FALLBACK_HEIGHT);
+        Random random = new Random(seed);
+        SimulatedLedger.OwnedLock lock = locks.getFirst();
+        SimulatedMachine primary = ledger.getPrimary(ledger.getPartition(lock));
+        List<SignedSpend> taps = IntStream.range(0, 40)
+                .mapToObj(index -> ledger.createSpend(lock, 10L * index, 10, merchants.getFirst()))
+                .toList();
+        Map<Hash, Long> expectedHeights = new HashMap<>();
+        for (SignedSpend tap : taps) {
+            Runnable reversal = () -> expectedHeights.put(
+                    tap.id(),
+                    ledger.submitAsAcquirer(new Operation.ReverseSigned(tap), acquirers.getFirst())
+                            .height());
+            Runnable release = () -> releaseCoins(lock, tap.spend().inputs().getFirst());
+            boolean isReversedFirst = random.nextInt(4) > 0;
+            (isReversedFirst ? reversal : release).run();
+            ledger.simulation.runFor(Duration.ofMillis(10_000 + random.nextInt(1000)));
+            ledger.restartAll();
+            primary.setDiskLatency(DelayRange.ofMicros(20_000, 300_000));
+            if (seed % 2 == 0) {
+                ledger.clientEnvironment.schedule(Duration.ofMillis(random.nextInt(2000)), () -> {
+                    primary.losePower();
+                    ledger.start(primary);
+                });
+            }
+            (isReversedFirst ? release : reversal).run();
+            ledger.simulation.runFor(Duration.ofSeconds(2));
+            primary.setDiskLatency(SimulatedMachine.DEFAULT_DISK_LATENCY);
+            ledger.awaitReady();
+        }
+
+        // The receipt of a repeated release does not have the height of the first.
+        new ExportAudit(ledger)
+                .releaseHeights.forEach((range, height) -> expectedHeights.merge(
+                        taps.get((int) range.offset() / 10).id(), height, Math::max));
+        assertThat(listReturnedEvents(merchants.getFirst()).stream()
+                        .collect(Collectors.toMap(
+                                event -> event.spend().id(),
+                                event -> event.position().height())))
+                .containsExactlyInAnyOrderEntriesOf(expectedHeights);
     }
 
     @Test
@@ -292,13 +344,16 @@ class VoidedSpendListTest {
         }
     }
 
-    private void releaseCoins(SimulatedLedger.OwnedLock lock, Input range) {
+    /** Returns the height of the decision. */
+    private long releaseCoins(SimulatedLedger.OwnedLock lock, Input range) {
         var entry = new Statement.Entry(range.offset(), range.end(), Statement.RELEASED);
         List<Statement> statements = ledger.keys.operatorKeys.stream()
                 .map(key -> Statement.sign(ledger.keys.networkId, range, List.of(entry), key))
                 .toList();
-        ledger.<List<Decision>>call(callback ->
-                ledger.client.submitReleases(List.of(new CoinRelease(0, lock.owner(), statements)), callback));
+        return ledger.<List<Decision>>call(callback ->
+                        ledger.client.submitReleases(List.of(new CoinRelease(0, lock.owner(), statements)), callback))
+                .getFirst()
+                .height();
     }
 
     private static VoidedSpendQuery createQuery(SigningKey key) {
@@ -322,7 +377,13 @@ class VoidedSpendListTest {
     }
 
     private List<Hash> listReturnedIds(SigningKey merchant) {
-        List<Hash> spendIds = new ArrayList<>();
+        return listReturnedEvents(merchant).stream()
+                .map(event -> event.spend().id())
+                .toList();
+    }
+
+    private List<PaymentEvent> listReturnedEvents(SigningKey merchant) {
+        List<PaymentEvent> events = new ArrayList<>();
         for (int partition = 0; partition < 2; partition++) {
             Endpoint primary = ledger.getPrimary(partition).getEndpoint();
             PaymentEvent.Position position = PaymentEvent.Position.createStartOfBatch(0);
@@ -332,10 +393,10 @@ class VoidedSpendListTest {
                 page = ledger.call(callback -> ledger.clientEnvironment
                         .getNetwork()
                         .call(primary, LedgerMethods.READ_PAYMENT_FEED, query, Duration.ofSeconds(10), callback));
-                page.events().forEach(event -> spendIds.add(event.spend().id()));
+                events.addAll(page.events());
                 position = page.next();
             } while (page.hasMore());
         }
-        return spendIds;
+        return events;
     }
 }

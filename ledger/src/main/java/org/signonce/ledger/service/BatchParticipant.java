@@ -110,8 +110,11 @@ public final class BatchParticipant {
                 partition.respondWhenCommitted(
                         Objects.requireNonNull(closeResponder), getClosedBatch().getSentPageCounts());
                 closeResponder = null;
-            } else {
+            } else if (hasDueSteps()) {
                 environment.execute(() -> runReclaimsAndClose(height));
+            } else {
+                // Submissions were applied between two steps, and the batch lacks their events.
+                submissions.runAfterArrivals(() -> runReclaimsAndClose(height));
             }
         });
     }
@@ -120,10 +123,10 @@ public final class BatchParticipant {
     private boolean runReclaimsOrClose(long height) {
         if (partition.getState().hasDueReclaims()) {
             partition.execute(new Command.RunReclaims());
-            return false;
-        }
-        if (partition.getState().hasDueHolds()) {
+        } else if (partition.getState().hasDueHolds()) {
             partition.prefetchAndExecute(new Command.ExpireHolds());
+        }
+        if (hasDueSteps() || submissions.hasUnrecordedReturns()) {
             return false;
         }
         Rules rules = partition.getState().getRules();
@@ -132,6 +135,10 @@ public final class BatchParticipant {
         }
         partition.execute(new Command.CloseBatch(height, claimWindowMillis));
         return true;
+    }
+
+    private boolean hasDueSteps() {
+        return partition.getState().hasDueReclaims() || partition.getState().hasDueHolds();
     }
 
     private void handleGetCredits(BatchMethods.CreditPageRequest request, Responder<byte[]> responder) {

@@ -69,9 +69,12 @@ record OperationService(Partition partition) {
     private List<Decision> decideOperations(Command.RunOperations command, boolean isFromAcquirer) {
         List<Decision> decisions = new ArrayList<>(partition.prefetchAndExecute(command));
         for (int index = 0; index < decisions.size(); index++) {
-            if (!isFromAcquirer
-                    && decisions.get(index).outcome() == Outcome.RANGE_OUT_OF_BOUNDS
-                    && command.operations().get(index).operation() instanceof Operation.Reverse reverse) {
+            if (!(command.operations().get(index).operation() instanceof Operation.Reverse reverse)) {
+                continue;
+            }
+            if (isFromAcquirer) {
+                partition.getState().getReturnChecks().addReversal(reverse.spend(), decisions.get(index));
+            } else if (decisions.get(index).outcome() == Outcome.RANGE_OUT_OF_BOUNDS) {
                 decisions.set(
                         index,
                         partition

@@ -17,7 +17,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DiskSpace;
 import org.signonce.ledger.state.command.Command;
-import org.signonce.ledger.state.reversal.ReleasedTaps;
 import org.signonce.ledger.store.ReadSet;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.Decision;
@@ -86,6 +85,7 @@ public final class SubmissionService {
     private final CertificateForwarder forwarder;
     private final LateRefunds lateRefunds;
     private final OperationService operationService;
+    private final ReturnRecorder returnRecorder;
     private final ReversalKeyAnnouncer keyAnnouncer;
     private final Set<String> acquirers = new HashSet<>();
     private final NetworkId networkId;
@@ -119,6 +119,7 @@ public final class SubmissionService {
                 environment, partition.getSetup().routing().directory());
         lateRefunds = new LateRefunds(environment, partition);
         operationService = new OperationService(partition);
+        returnRecorder = new ReturnRecorder(partition);
         keyAnnouncer = new ReversalKeyAnnouncer(environment, partition);
         partition
                 .getSetup()
@@ -293,15 +294,21 @@ public final class SubmissionService {
                         .toList()));
     }
 
-    /** Runs {@code action} once every submission that has its position is applied. */
+    /** Runs {@code action} once every submission that has its position is applied, and has its {@code returned} events. */
     void runAfterArrivals(Runnable action) {
         if (!openGroup.isEmpty()) {
             closeGroup();
         }
-        queue.reserveSlot().accept(List.of(onApplied -> {
-            action.run();
-            onApplied.run();
-        }));
+        queue.reserveSlot()
+                .accept(List.of(onApplied -> returnRecorder.finishBatch(() -> {
+                    action.run();
+                    onApplied.run();
+                })));
+    }
+
+    /** Returns whether an applied submission may still lack a {@code returned} event. */
+    boolean hasUnrecordedReturns() {
+        return !returnRecorder.isIdle();
     }
 
     private void addToGroup(Submission submission) {
@@ -405,8 +412,7 @@ public final class SubmissionService {
         return new Action(
                 verified.command(),
                 (readSet, onApplied) -> execute(submission, verified.command(), readSet, result -> {
-                    recordReturnsBefore(submission, verified.command(), readSet, finish)
-                            .accept(result);
+                    recordReturnsBefore(verified.command(), readSet, finish).accept(result);
                     onApplied.run();
                 }));
     }
@@ -450,30 +456,18 @@ public final class SubmissionService {
         }
     }
 
-    /**
-     * A crash between the two commands sends no receipt, so the submission is repeated. The next submission does not wait for the
-     * history that this reads.
-     */
+    /** Delays {@code callback} until the events of the returns that {@code command} has completed are recorded. */
     private Consumer<CallResult<List<Decision>>> recordReturnsBefore(
-            Submission submission,
-            @Nullable Command command,
-            ReadSet readSet,
-            Consumer<CallResult<List<Decision>>> callback) {
+            @Nullable Command command, ReadSet readSet, Consumer<CallResult<List<Decision>>> callback) {
         if (!(command instanceof Command.RunOperations || command instanceof Command.ReleaseCoins)) {
             return callback;
         }
         return CallResult.forwardFailure(
                 callback,
-                decisions -> partition.compute(
+                decisions -> returnRecorder.recordReturns(
                         readSet,
-                        () -> {
-                            ReleasedTaps taps = partition.getState().getReleasedTaps();
-                            taps.listFinishingCommands(
-                                            taps.listAffectedSpends(command, decisions, submission.isFromAcquirer()))
-                                    .forEach(partition::execute);
-                            return decisions;
-                        },
-                        callback));
+                        CallResult.forwardFailure(
+                                callback, _ -> callback.accept(new CallResult.Success<>(decisions)))));
     }
 
     /** Until then, the log stays readable by the first release. */

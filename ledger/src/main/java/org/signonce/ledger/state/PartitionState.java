@@ -32,11 +32,13 @@ import org.signonce.ledger.state.query.PartitionView;
 import org.signonce.ledger.state.reversal.EarlyReversalScanner;
 import org.signonce.ledger.state.reversal.ReleasedTaps;
 import org.signonce.ledger.state.reversal.Releases;
+import org.signonce.ledger.state.reversal.ReturnChecks;
 import org.signonce.ledger.state.reversal.Reversals;
 import org.signonce.ledger.state.spend.VoidedSpends;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.LongTable;
+import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Lock;
@@ -46,6 +48,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.EarlyReversalPage;
 import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
@@ -78,6 +81,7 @@ public final class PartitionState {
     private final OperationRunner operationRunner;
     private final Reversals reversals;
     private final Releases releases;
+    private final ReturnChecks returnChecks;
     private final Holds holds;
     private final FinalRefusals refusals;
     private final PolicyPublisher policy;
@@ -95,6 +99,7 @@ public final class PartitionState {
         settlement = new Settlement(parameters.networkId(), data, holds, history::readCommand);
         reversals = new Reversals(parameters.networkId(), data, holds);
         releases = new Releases(data);
+        returnChecks = new ReturnChecks(data);
         refusals = new FinalRefusals(parameters, data, reversals);
         policy = new PolicyPublisher(data);
         migration = new RulesMigration(parameters.networkId(), data, history);
@@ -117,6 +122,10 @@ public final class PartitionState {
 
     public ReleasedTaps getReleasedTaps() {
         return new ReleasedTaps(data);
+    }
+
+    public ReturnChecks getReturnChecks() {
+        return returnChecks;
     }
 
     public VoidedSpends getVoidedSpends() {
@@ -280,11 +289,20 @@ public final class PartitionState {
                         ? null
                         : settlement.settleCertificate(new Arrival(certificates, run.logPosition, index), run);
             }
-            case Command.RunOperations(List<SignedOperation> operations) -> operationRunner.run(operations.get(index));
+            case Command.RunOperations(List<SignedOperation> operations) -> {
+                Decision decision = operationRunner.run(operations.get(index));
+                if (operations.get(index).operation() instanceof Operation.ReverseSigned reversal) {
+                    returnChecks.addReversal(reversal.spend(), decision);
+                }
+                yield decision;
+            }
             case Command.RecordEvidence(Evidence evidence) ->
                 data.evidenceFeed().publish(evidence);
-            case Command.ReleaseCoins release ->
-                data.batch().decide(releases.applyRelease(release.releases().get(index), run.logPosition, index));
+            case Command.ReleaseCoins(List<CoinRelease> items) -> {
+                Outcome outcome = releases.applyRelease(items.get(index), run.logPosition, index);
+                returnChecks.addRelease(items.get(index));
+                yield data.batch().decide(outcome);
+            }
             case Command.CaptureHolds order ->
                 holds.captureHold(order.signer(), order.captures().get(index));
             case Command.VoidOversizedSpend(Spend spend) -> reversals.voidOversizedSpend(spend);
@@ -403,6 +421,7 @@ public final class PartitionState {
         if (isCoordinator()) {
             policy.refreshPolicy();
         }
+        returnChecks.clear();
         OpenBatch.Closure closure = data.batch().close();
         // The constructor of Totals checks that value is conserved.
         Totals totals = new Totals(

@@ -18,15 +18,10 @@ import org.signonce.ledger.state.lock.SpendHistory;
 import org.signonce.ledger.state.spend.SpendRecords;
 import org.signonce.ledger.state.spend.VoidedSpends;
 import org.signonce.ledger.store.HistoryIndex;
-import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.api.ledger.Decision;
-import org.signonce.protocol.api.ledger.Operation;
-import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PaymentEvent;
-import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.Hash;
 
 /**
@@ -37,9 +32,6 @@ import org.signonce.protocol.crypto.Hash;
  * names the tap, or a gateway as the sender of its reversal. Only the {@link UnlistedTaps} need none, as in release 0.4.0.
  */
 public final class ReleasedTaps {
-    /** Bounds the work that follows one release. Further spends of its lock are checked when a gateway takes them. */
-    private static final int MAX_SPENDS_PER_RELEASE = 1024;
-
     private static final int MAX_SPENDS_PER_COMMAND = 256;
 
     private final HistoryIndex index;
@@ -58,27 +50,12 @@ public final class ReleasedTaps {
         batch = data.batch();
     }
 
-    /** Returns the voided spends with a proven signature that the applied {@code command} may have finished. */
-    public Set<Hash> listAffectedSpends(Command command, List<Decision> decisions, boolean isFromAcquirer) {
-        Set<Hash> spendIds = new LinkedHashSet<>();
-        if (command instanceof Command.RunOperations(List<SignedOperation> operations)) {
-            DataNotLoaded.forEach(IntStream.range(0, operations.size()).boxed().toList(), position -> {
-                if (operations.get(position).operation() instanceof Operation.Reversal reversal
-                        && (isFromAcquirer || reversal instanceof Operation.ReverseSigned)
-                        && decisions.get(position).outcome() != Outcome.REFUND_DUE
-                        && isConsumed(reversal.spend(), new ArrayList<>())) {
-                    spendIds.add(reversal.spend().id());
-                }
-            });
-        } else if (command instanceof Command.ReleaseCoins(List<CoinRelease> releases)) {
-            for (CoinRelease release : releases) {
-                spendIds.addAll(Releases.listNamedIds(release));
-                spendIds.addAll(voidedSpends.listOverlaps(release.getRange(), MAX_SPENDS_PER_RELEASE));
-            }
-            // A network that began with version 5 has no such taps, and saves the lookup.
-            if (!rules.isVersion5(1)) {
-                unlistedTaps.collectOverlaps(releases, spendIds);
-            }
+    /** Returns the spends that the commands behind {@code work} may have finished. */
+    public Set<Hash> listAffectedSpends(ReturnChecks.Work work) {
+        Set<Hash> spendIds = new LinkedHashSet<>(work.spendIds());
+        // A network that began with version 5 has no such taps, and saves the lookup.
+        if (!rules.isVersion5(1)) {
+            unlistedTaps.collectOverlaps(work.releasedRanges(), spendIds);
         }
         return spendIds;
     }

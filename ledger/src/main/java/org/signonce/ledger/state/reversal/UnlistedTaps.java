@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.state.spend.VoidedSpends;
 import org.signonce.ledger.store.HistoryIndex;
-import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
@@ -46,10 +45,9 @@ record UnlistedTaps(HistoryIndex index) {
         }
     }
 
-    /** Adds the taps that overlap one of {@code releases} to {@code spendIds}. */
-    void collectOverlaps(List<CoinRelease> releases, Set<Hash> spendIds) {
-        Map<Hash, List<Input>> rangesByLock = releases.stream()
-                .map(CoinRelease::getRange)
+    /** Adds the taps that overlap one of {@code releasedRanges} to {@code spendIds}. */
+    void collectOverlaps(List<Input> releasedRanges, Set<Hash> spendIds) {
+        Map<Hash, List<Input>> rangesByLock = releasedRanges.stream()
                 .collect(Collectors.groupingBy(Input::lockId, LinkedHashMap::new, Collectors.toList()));
         DataNotLoaded.forEach(rangesByLock.values(), ranges -> {
             Hash lockId = ranges.getFirst().lockId();

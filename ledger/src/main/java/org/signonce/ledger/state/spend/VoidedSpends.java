@@ -15,6 +15,7 @@ import org.signonce.ledger.state.acquirer.Acquirers;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.ReturnMethods;
@@ -104,13 +105,18 @@ public final class VoidedSpends {
         return entry == null ? null : SignedSpend.readFrom(new ByteReader(networkId, history.read(entry.pointer)));
     }
 
-    /** Returns the listed spends that overlap {@code range}, among the oldest {@code maxCount} of its lock. */
-    public List<Hash> listOverlaps(Input range, int maxCount) {
-        return spendIdsByLock.getOrDefault(range.lockId(), Set.of()).stream()
+    /** Returns the listed spends that overlap {@code coins}, among the oldest {@code maxCount} of their lock. */
+    public List<Hash> listOverlaps(Hash lockId, IntervalSet coins, int maxCount) {
+        return spendIdsByLock.getOrDefault(lockId, Set.of()).stream()
                 .limit(maxCount)
                 .filter(spendId -> Objects.requireNonNull(entriesBySpendId.get(spendId)).inputs.stream()
-                        .anyMatch(range::overlaps))
+                        .anyMatch(
+                                input -> input.lockId().equals(lockId) && coins.overlaps(input.offset(), input.end())))
                 .toList();
+    }
+
+    public int countSpends(Hash lockId) {
+        return spendIdsByLock.getOrDefault(lockId, Set.of()).size();
     }
 
     /**
