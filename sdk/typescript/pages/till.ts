@@ -146,7 +146,7 @@ class TillPage {
   /** The state of `lastSale` in the terminal's store, which changes by itself while it is `deferred`. */
   #saleState: TapRecord["state"] | undefined;
   #invoice: Invoice | undefined;
-  #releaseRequest = () => {};
+  #withdrawRequest = () => {};
   #isBusy = false;
 
   constructor(
@@ -210,7 +210,7 @@ class TillPage {
     await this.#saveRecentTaps({
       lastRequest: { nonce: invoice.paymentId.nonce, amount: String(amount), timeMillis: Date.now() },
     });
-    this.#releaseRequest = await holdRequest(invoice);
+    this.#withdrawRequest = await holdRequest(invoice);
     this.#invoice = invoice;
     const code = formatHex(encode(invoiceCodec, invoice));
     const link = new URL(`wallet.html#invoice=${code}`, location.href).href;
@@ -222,7 +222,7 @@ class TillPage {
   }
 
   #closeInvoice(): void {
-    this.#releaseRequest();
+    this.#withdrawRequest();
     getElement<HTMLFormElement>("#enter-payment").reset();
     this.#invoice = undefined;
     this.#showSections();

@@ -10,7 +10,7 @@ test("without the flock command, a directory has a lock that other network names
   const { PATH } = process.env;
   process.env.PATH = createDirectory();
   const lock = await lockDirectory(directory).finally(() => Object.assign(process.env, { PATH }));
-  context.after(() => lock.release());
+  context.after(() => lock.unlock());
   const { status, error } = spawnSync("flock", ["-n", directory, "true"]);
 
   assert.ifError(error);

@@ -22,15 +22,15 @@ export function connectDatabase(name: string): Promise<IDBPDatabase> {
 /** Excludes every other tab and worker of this origin until the returned function is called or this page ends. */
 export function acquireLock(name: string): Promise<() => Promise<void>> {
   return new Promise((resolve, reject) => {
-    const released = navigator.locks
+    const unlocked = navigator.locks
       .request(
         `signonce/${name}`,
         { signal: AbortSignal.timeout(LOCK_TIMEOUT_MILLIS) },
         () =>
-          new Promise<void>((release) =>
+          new Promise<void>((unlock) =>
             resolve(async () => {
-              release();
-              await released;
+              unlock();
+              await unlocked;
             }),
           ),
       )
@@ -48,15 +48,15 @@ export class IndexedDatabase implements Database {
   private constructor(
     private readonly connection: IDBPDatabase,
     private readonly seal: CacheSeal,
-    private readonly releaseLock: () => Promise<void>,
+    private readonly unlock: () => Promise<void>,
   ) {}
 
   static async open(name: string, identity: string, createIfMissing: boolean): Promise<IndexedDatabase> {
-    const releaseLock = await acquireLock(name);
+    const unlock = await acquireLock(name);
     let connection: IDBPDatabase | undefined;
     try {
       connection = await connectDatabase(name);
-      const database = new IndexedDatabase(connection, await CacheSeal.open(name), releaseLock);
+      const database = new IndexedDatabase(connection, await CacheSeal.open(name), unlock);
       await database.#loadCommitCount(name);
       const storedIdentity = await database.get(IDENTITY_KEY).then((value) => value && decode(string, value));
       if (storedIdentity === undefined) {
@@ -70,7 +70,7 @@ export class IndexedDatabase implements Database {
       return database;
     } catch (error) {
       connection?.close();
-      await releaseLock();
+      await unlock();
       throw error;
     }
   }
@@ -103,7 +103,7 @@ export class IndexedDatabase implements Database {
 
   close(): Promise<void> {
     this.connection.close();
-    return this.releaseLock();
+    return this.unlock();
   }
 
   async #loadCommitCount(name: string): Promise<void> {

@@ -45,8 +45,8 @@ export const platform: Platform = {
   async createWallet(name, givenSeed, openStore) {
     const seed = givenSeed ?? generateHex(32);
     const { publicKey, privateKey } = await WebCryptoSigner.importSeed(seed);
-    const releaseLock = await acquireLock(`${name}/creation`);
-    const connection = await connectDatabase(name).catch((error) => releaseLock().then(() => Promise.reject(error)));
+    const unlock = await acquireLock(`${name}/creation`);
+    const connection = await connectDatabase(name).catch((error) => unlock().then(() => Promise.reject(error)));
     try {
       if ((await connection.count("keys")) > 0 || (await connection.count("entries")) > 2) {
         throw createStoreError("EEXIST", `the wallet "${name}" already exists`);
@@ -59,7 +59,7 @@ export const platform: Platform = {
       return seed;
     } finally {
       connection.close();
-      await releaseLock();
+      await unlock();
     }
   },
 

@@ -11,7 +11,7 @@ const SOCKET_NAME_LENGTH = 108;
 const LOCK_EX = 2;
 const LOCK_NB = 4;
 
-export type DirectoryLock = { release(): Promise<void> };
+export type DirectoryLock = { unlock(): Promise<void> };
 
 /**
  * Locks `directory` against every other thread and process, whatever path they use. The kernel releases the lock when
@@ -24,9 +24,9 @@ export async function lockDirectory(directory: string): Promise<DirectoryLock> {
   try {
     if (process.platform === "linux" || process.platform === "android") return await bindAbstractSocket(directory);
     // On Windows, LevelDB's lock belongs to one file handle.
-    if (process.platform === "win32") return { release: async () => {} };
+    if (process.platform === "win32") return { unlock: async () => {} };
     const handle = await open(directory, constants.O_RDONLY | constants.O_NONBLOCK | O_EXLOCK);
-    return { release: () => handle.close() };
+    return { unlock: () => handle.close() };
   } catch (error) {
     const { code } = error as NodeJS.ErrnoException;
     throw code === "EADDRINUSE" || code === "EAGAIN" ? createStoreError("EBUSY", `${directory} is in use`) : error;
@@ -53,7 +53,7 @@ async function bindAbstractSocket(directory: string): Promise<DirectoryLock> {
     server.listen({ path: `\0signonce-store-${dev}-${ino}`.padEnd(SOCKET_NAME_LENGTH, "."), exclusive: true });
     await once(server, "listening");
     return {
-      async release() {
+      async unlock() {
         await new Promise((resolve) => server.close(resolve));
         await handle.close();
       },

@@ -105,7 +105,7 @@ export class LevelDatabase implements Database {
       return store;
     } catch (error) {
       await Promise.allSettled([database?.close(), seal?.close()]);
-      await lock.release();
+      await lock.unlock();
       if (error instanceof EncodingError) throw new CorruptStoreError(`${location} is corrupt: ${error.message}`);
       throw error;
     }
@@ -121,7 +121,7 @@ export class LevelDatabase implements Database {
 
   async close(): Promise<void> {
     await this.#sealFailure;
-    await Promise.all([this.#database.close(), this.#seal.close()]).finally(() => this.#lock.release());
+    await Promise.all([this.#database.close(), this.#seal.close()]).finally(() => this.#lock.unlock());
   }
 
   async commit(changedValues: ReadonlyMap<string, Uint8Array | undefined>): Promise<void> {

@@ -41,6 +41,6 @@ export async function createWalletFiles(
     await syncDirectory(directory);
     return seed;
   } finally {
-    await lock.release();
+    await lock.unlock();
   }
 }

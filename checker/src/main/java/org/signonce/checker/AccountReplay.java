@@ -62,12 +62,12 @@ final class AccountReplay {
     void checkMovements(List<Movement> movements) {
         movements.sort(ORDER);
         for (Movement movement : movements) {
-            releaseReserves(movement.height());
+            freeReserves(movement.height());
             checkFundedRefundsPaid(movement.kind() == Kind.FUNDED_REFUND ? movement.height() : movement.height() - 1);
             applyMovement(movement);
             checkBalance(movement);
         }
-        releaseReserves(lastHeight);
+        freeReserves(lastHeight);
         checkFundedRefundsPaid(lastHeight);
         if (dueDebt > 0 && balance - lastBatchCredit > unavailableAmount) {
             addViolation(Check.REFUND_MISMATCH, lastHeight, "owes refunds of " + dueDebt);
@@ -147,8 +147,8 @@ final class AccountReplay {
         }
     }
 
-    /** Releases the reserves whose last batch, after any extension, precedes {@code height}. */
-    private void releaseReserves(long height) {
+    /** Frees the reserves whose last batch, after any extension, precedes {@code height}. */
+    private void freeReserves(long height) {
         while (!reservesByReleaseHeight.isEmpty() && reservesByReleaseHeight.firstKey() < height) {
             Map.Entry<Long, Long> reserve = reservesByReleaseHeight.pollFirstEntry();
             unavailableAmount -= reserve.getValue();

@@ -252,7 +252,7 @@ class HistoryCheckerBondTest extends HistoryMutation {
         }
 
         @Test
-        void reportsAReleaseToTheVotingKey() throws Exception {
+        void reportsABondReleaseToTheVotingKey() throws Exception {
             history.ledger.addEntry(11, history.createHash(), equivocator, 90);
             history.ledger.addEntry(32, equivocator, 90);
             expectViolations(Check.BOND_MISMATCH);

@@ -1,7 +1,7 @@
 package org.signonce.cli;
 
 import org.signonce.cli.common.Output;
-import org.signonce.cluster.ReleaseVersion;
+import org.signonce.cluster.SoftwareVersion;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -14,7 +14,7 @@ final class VersionCommand implements Runnable {
 
     @Override
     public void run() {
-        var versions = new Versions(ReleaseVersion.CURRENT, Runtime.version().toString());
+        var versions = new Versions(SoftwareVersion.CURRENT, Runtime.version().toString());
         output.printResult(versions, "signonce %s (Java %s)".formatted(versions.version(), versions.javaVersion()));
     }
 }

@@ -467,7 +467,7 @@ public final class GatewayNode implements Node {
                 && !running.certificateOutbox.hasOwnEntries();
         if ((isDrained || elapsedMillis >= MAX_DRAIN_MILLIS)
                 && (!running.homes.isHandOverPending() || elapsedMillis >= MAX_HAND_OVER_MILLIS)) {
-            running.certificateOutbox.flushReleases(() -> running.paymentIds.flush(onStopped));
+            running.certificateOutbox.flushAcknowledgments(() -> running.paymentIds.flush(onStopped));
         } else {
             environment.schedule(DRAIN_POLL_INTERVAL, () -> awaitDrained(startMillis, onStopped));
         }

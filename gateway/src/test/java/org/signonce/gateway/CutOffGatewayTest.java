@@ -86,7 +86,7 @@ class CutOffGatewayTest {
     }
 
     @Test
-    void forgedReceiptsDoNotReleaseACertificate() {
+    void forgedReceiptsDoNotAcknowledgeACertificate() {
         fixture.guarantors.subList(0, 4).forEach(guarantor -> guarantor.startDishonestRelay(fixture.directory));
         fixture.guarantors.getLast().startRelay(fixture.directory);
         blockLedgerLinks(3);

@@ -128,7 +128,7 @@ class MixedGroupTest {
 
     @ParameterizedTest
     @EnumSource
-    void recordThatTheOldReleaseDiscardedIsNotSettled(Discard discard) {
+    void recordThatTheOldVersionDiscardedIsNotSettled(Discard discard) {
         startMixedGroup(storage -> {
             RecordLog log = storage.openLog("certificates");
             long position = log.append(new ByteWriter()

@@ -66,21 +66,21 @@ class AcquirerActivationTest {
             new Operation.RegisterAcquirer(identityKey.getPublicKey(), currentKey.getPublicKey());
 
     private SimulatedLedger ledger;
-    private SignedHeader releasedHeader;
+    private SignedHeader oldVersionHeader;
     private SimulatedLedger.OwnedLock lock;
     private Spend settled;
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void releasedAccountsAreBoundToTheirCurrentKeys(boolean hasSnapshots) throws IOException {
+    void accountsOfTheOldVersionAreBoundToTheirCurrentKeys(boolean hasSnapshots) throws IOException {
         loadDisks(1, hasSnapshots);
         ledger.restartAll();
         ledger.apply(registration, ledger.keys.issuerKey);
         ledger.restartAll();
 
         SealedBatch batch = ledger.call(
-                callback -> ledger.client.getBatch(1, releasedHeader.header().height(), callback));
-        assertThat(batch.header().header()).isEqualTo(releasedHeader.header());
+                callback -> ledger.client.getBatch(1, oldVersionHeader.header().height(), callback));
+        assertThat(batch.header().header()).isEqualTo(oldVersionHeader.header());
         assertThat(ledger.getBalance(owner)).isEqualTo(20);
         assertThat(registerKey(merchant, replacedKey).outcome()).isEqualTo(Outcome.ALREADY_REGISTERED);
         SignedSpend tap = ledger.createSpend(lock, 1000, 90_000, merchant);
@@ -143,7 +143,7 @@ class AcquirerActivationTest {
     @Test
     void registrationOfAnAcquirerIsRetryableUntilEveryPrimaryIsUpgraded() throws IOException {
         loadDisks(1, true);
-        ledger.releasedMachines.add(ledger.getPrimary(2));
+        ledger.oldVersionMachines.add(ledger.getPrimary(2));
         ledger.restartAll();
         SignedOperation signed = ledger.client.signOperation(registration, ledger.keys.issuerKey);
 
@@ -152,7 +152,7 @@ class AcquirerActivationTest {
                         && failure.code().isRetryable());
         assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(2);
 
-        ledger.releasedMachines.clear();
+        ledger.oldVersionMachines.clear();
         ledger.restartAll();
         assertThat(ledger.submit(signed).outcome()).isEqualTo(Outcome.APPLIED);
     }
@@ -160,7 +160,7 @@ class AcquirerActivationTest {
     @Test
     void releasesAndTheirEvidenceAreRetryableUntilEveryPrimaryIsUpgraded() throws IOException {
         loadDisks(1, true);
-        ledger.releasedMachines.add(ledger.getPrimary((ledger.getPartition(lock) % 2) + 1));
+        ledger.oldVersionMachines.add(ledger.getPrimary((ledger.getPartition(lock) % 2) + 1));
         ledger.restartAll();
         SignedSpend renewal = ledger.createSpend(
                 owner, new Payee.NewLock(ledger.createTerms(lock.owner(), 500)), lock.range(1000, 10));
@@ -185,7 +185,7 @@ class AcquirerActivationTest {
                 .allMatch(call -> ledger.tryCall(call) instanceof CallResult.Failure<Decision> failure
                         && failure.code() == ErrorCode.UNAVAILABLE);
 
-        ledger.releasedMachines.clear();
+        ledger.oldVersionMachines.clear();
         ledger.restartAll();
         assertThat(calls).noneMatch(call -> ledger.call(call).outcome().isRefusal());
     }
@@ -241,7 +241,7 @@ class AcquirerActivationTest {
         try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE)) {
             ledger.loadDisks(archive, hasSnapshots);
             var expected = new ByteReader(ledger.keys.networkId, Files.readAllBytes(archive.getPath("expected")));
-            releasedHeader = SignedHeader.readFrom(expected);
+            oldVersionHeader = SignedHeader.readFrom(expected);
             Lock storedLock = Lock.readFrom(expected);
             lock = new SimulatedLedger.OwnedLock(owner, storedLock, storedLock.computeId(ledger.keys.networkId));
             settled = Spend.readFrom(expected);

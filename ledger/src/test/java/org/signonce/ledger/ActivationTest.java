@@ -79,7 +79,7 @@ class ActivationTest {
     private final SigningKey victim = createKey(6);
     private final SigningKey pendingVictim = createKey(9);
     private SimulatedLedger ledger;
-    private SignedHeader releasedHeader;
+    private SignedHeader oldVersionHeader;
     private OwnedLock lock;
     private Spend reversed;
     private Spend settled;
@@ -88,15 +88,15 @@ class ActivationTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void releasedStateIsWholeUnderTheNewRules(boolean hasSnapshots) throws IOException {
+    void stateOfTheOldVersionIsWholeUnderTheNewRules(boolean hasSnapshots) throws IOException {
         loadDisks(1, hasSnapshots);
         ledger.restartAll();
         awaitNewestRules();
         ledger.restartAll();
 
         SealedBatch batch = ledger.call(
-                callback -> ledger.client.getBatch(1, releasedHeader.header().height(), callback));
-        assertThat(batch.header().header()).isEqualTo(releasedHeader.header());
+                callback -> ledger.client.getBatch(1, oldVersionHeader.header().height(), callback));
+        assertThat(batch.header().header()).isEqualTo(oldVersionHeader.header());
         assertThat(ledger.getPolicy(1).minBond()).isZero();
         assertThat(ledger.getPolicy(1).committees())
                 .extracting(NetworkPolicy.CommitteeStatus::state)
@@ -119,12 +119,12 @@ class ActivationTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void oldRulesApplyUntilEveryPrimaryIsUpgraded(int releasedPartition) throws IOException {
+    void oldRulesApplyUntilEveryPrimaryIsUpgraded(int oldVersionPartition) throws IOException {
         loadDisks(1, true);
-        SimulatedMachine released = ledger.getPrimary(releasedPartition);
-        ledger.releasedMachines.add(released);
+        SimulatedMachine oldPrimary = ledger.getPrimary(oldVersionPartition);
+        ledger.oldVersionMachines.add(oldPrimary);
         ledger.machines.forEach(ledger::start);
-        ledger.awaitConfirmed(releasedHeader.header().height() + 10);
+        ledger.awaitConfirmed(oldVersionHeader.header().height() + 10);
         SigningKey merchant = ledger.keys.createKey();
         SignedSpend overlapping = ledger.createSpend(lock, 1000, 100, merchant);
         ledger.submit(ledger.certify(ledger.createSpend(lock, 1000, 10, merchant)));
@@ -144,9 +144,9 @@ class ActivationTest {
                         .outcome())
                 .isEqualTo(Outcome.INVALID_TERMS);
 
-        ledger.releasedMachines.clear();
-        released.kill();
-        ledger.start(released);
+        ledger.oldVersionMachines.clear();
+        oldPrimary.kill();
+        ledger.start(oldPrimary);
         awaitNewestRules();
         assertThat(ledger.getClaimTotals(merchant)).isEqualTo(new ClaimTotals(1, 100, 100, 0));
         new ExportAudit(ledger).auditSpendDetails();
@@ -155,13 +155,13 @@ class ActivationTest {
     @Test
     void holdThatSettledUnderTheOldRulesStaysAPurchase() throws IOException {
         loadDisks(1, true);
-        ledger.releasedMachines.add(ledger.getMirror(2));
+        ledger.oldVersionMachines.add(ledger.getMirror(2));
         ledger.restartAll();
         SigningKey merchant = ledger.keys.createKey();
         SignedSpend hold = ledger.createHold(lock, 1000, 100, merchant, 1);
         ledger.submit(ledger.certify(hold));
 
-        ledger.releasedMachines.clear();
+        ledger.oldVersionMachines.clear();
         ledger.restartAll();
         awaitNewestRules();
         ledger.awaitConfirmed(ledger.getSealedHeight() + 5);
@@ -186,7 +186,7 @@ class ActivationTest {
                         .outcome())
                 .isEqualTo(Outcome.VOIDED));
         if (isReleasedUnderVersion5) {
-            ledger.releasedMachines.clear();
+            ledger.oldVersionMachines.clear();
             ledger.restartAll();
             awaitNewestRules();
         }
@@ -212,7 +212,7 @@ class ActivationTest {
     @Test
     void compactBundlesWaitUntilEveryMirrorIsUpgraded() throws IOException {
         loadDisks(1, true);
-        ledger.releasedMachines.add(ledger.getMirror(2));
+        ledger.oldVersionMachines.add(ledger.getMirror(2));
         ledger.restartAll();
         ledger.awaitConfirmed(ledger.getSealedHeight() + 10);
         SigningKey merchant = ledger.keys.createKey();
@@ -226,7 +226,7 @@ class ActivationTest {
                         CallResult.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
 
-        ledger.releasedMachines.clear();
+        ledger.oldVersionMachines.clear();
         ledger.restartAll();
         awaitNewestRules();
         List<Decision> decisions = ledger.call(submission).decisions();
@@ -240,17 +240,17 @@ class ActivationTest {
     @Test
     void newRulesStartWhileOnlyTheMirrorsHaveTheOldBatches() throws IOException {
         loadDisks(1, true);
-        SimulatedMachine released = ledger.getPrimary(1);
-        ledger.releasedMachines.add(released);
+        SimulatedMachine oldPrimary = ledger.getPrimary(1);
+        ledger.oldVersionMachines.add(oldPrimary);
         ledger.machines.forEach(ledger::start);
-        ledger.awaitConfirmed(releasedHeader.header().height() + 100);
+        ledger.awaitConfirmed(oldVersionHeader.header().height() + 100);
         Stream.of(0, 1, 2)
                 .forEach(partition ->
                         ledger.getPrimary(partition).getSecondDisk().setAbsent(true));
 
-        ledger.releasedMachines.clear();
-        released.kill();
-        ledger.start(released);
+        ledger.oldVersionMachines.clear();
+        oldPrimary.kill();
+        ledger.start(oldPrimary);
         awaitNewestRules();
 
         assertMigratedAmounts();
@@ -260,7 +260,7 @@ class ActivationTest {
     @Test
     void reversalsBeforeTheNewestRulesAreListedInPages() throws IOException {
         loadDisks(1, true);
-        ledger.releasedMachines.add(ledger.getPrimary(ledger.getPartition(lock) == 1 ? 2 : 1));
+        ledger.oldVersionMachines.add(ledger.getPrimary(ledger.getPartition(lock) == 1 ? 2 : 1));
         ledger.restartAll();
         List<Hash> expectedIds = new ArrayList<>(List.of(reversed.id()));
         for (int offset = 1000; offset < 1600; offset++) {
@@ -268,7 +268,7 @@ class ActivationTest {
         }
         assertThat(listEarlyReversals()).isEqualTo(expectedIds);
 
-        ledger.releasedMachines.clear();
+        ledger.oldVersionMachines.clear();
         ledger.restartAll();
         awaitNewestRules();
         voidSpend(1600);
@@ -279,7 +279,7 @@ class ActivationTest {
     @Test
     void newOperationsAreNotLoggedUnderTheOldRules() throws IOException {
         loadDisks(1, true);
-        ledger.releasedMachines.add(ledger.getPrimary(1));
+        ledger.oldVersionMachines.add(ledger.getPrimary(1));
         ledger.machines.forEach(ledger::start);
         List<SignedOperation> operations = Stream.of(
                         new Operation.RegisterReversalKey(victim.getPublicKey()),
@@ -388,7 +388,7 @@ class ActivationTest {
                     onDurable -> MirroredLog.create(machine.boot().getStorage(), records, onDurable));
             machine.kill();
         }
-        ledger.releasedMachines.add(ledger.getMirror(2));
+        ledger.oldVersionMachines.add(ledger.getMirror(2));
         ledger.machines.forEach(ledger::start);
         ledger.awaitReady();
     }
@@ -399,7 +399,7 @@ class ActivationTest {
             ledger.loadDisks(archive, hasSnapshots);
             ByteReader expected =
                     new ByteReader(ledger.keys.networkId, Files.readAllBytes(archive.getPath("expected")));
-            releasedHeader = SignedHeader.readFrom(expected);
+            oldVersionHeader = SignedHeader.readFrom(expected);
             Lock storedLock = Lock.readFrom(expected);
             lock = new OwnedLock(owner, storedLock, storedLock.computeId(ledger.keys.networkId));
             reversed = Spend.readFrom(expected);

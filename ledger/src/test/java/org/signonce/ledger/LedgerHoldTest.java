@@ -153,7 +153,7 @@ class LedgerHoldTest {
 
     /** The byte after the position is the kind, of which release 0.4.0 knows five. */
     @Test
-    void eventsOfAHoldUseOnlyTheKindsOfTheLastReleaseOnTheWire() {
+    void eventsOfAHoldUseOnlyTheKindsOfThePreviousVersionOnTheWire() {
         var position = PaymentEvent.Position.createStartOfBatch(1);
         for (PaymentEvent.Kind kind : PaymentEvent.Kind.values()) {
             MemberSet voters = TransferQuery.KINDS.contains(kind) ? new MemberSet(7) : MemberSet.EMPTY;

@@ -197,7 +197,7 @@ class LedgerReversalTest {
 
     @Test
     void lateReversalIsOwedUntilTheAvailableBalancePaysIt() {
-        settleAndAwaitRelease();
+        settleAndAwaitAvailability();
         withdraw(200);
         SignedSpend otherFare = ledger.createSpend(lock, 280, 500, merchant);
         long releaseHeight =
@@ -223,7 +223,7 @@ class LedgerReversalTest {
 
     @Test
     void lateRefundNeedsTheAvailableBalance() {
-        settleAndAwaitRelease();
+        settleAndAwaitAvailability();
         withdraw(180);
         ledger.awaitConfirmed(ledger.submit(ledger.certify(ledger.createSpend(lock, 280, 500, merchant)))
                 .height());
@@ -248,7 +248,7 @@ class LedgerReversalTest {
     /** Both attempts at the first refund share a hold, and only one of the two refunds fits the payment. */
     @Test
     void concurrentLateRefundsArePaidOnceAndAnUnusedHoldExpires() {
-        settleAndAwaitRelease();
+        settleAndAwaitAvailability();
         ledger.submit(new Operation.Issue(merchant.getPublicKey(), 120), ledger.keys.issuerKey);
         SignedOperation first = ledger.client.signOperation(new Operation.Refund(fare.spend(), 200), merchant);
         SignedOperation second = ledger.client.signOperation(new Operation.Refund(fare.spend(), 200), merchant);
@@ -322,7 +322,7 @@ class LedgerReversalTest {
                 .containsExactly(fare.spend().id());
     }
 
-    private void settleAndAwaitRelease() {
+    private void settleAndAwaitAvailability() {
         ledger.awaitConfirmed(ledger.submit(ledger.certify(fare)).height() + SimulatedLedger.REVERSAL_WINDOW_BATCHES);
     }
 

@@ -81,7 +81,7 @@ class RegistrationTest {
     }
 
     @Test
-    void wideCommitteeSurvivesARestartAndIsAbsentFromTheReleasedMethod() {
+    void wideCommitteeSurvivesARestartAndIsAbsentFromTheMethodOfTheOldVersion() {
         List<PublicKey> operators = Stream.generate(
                         () -> ledger.keys.createKey().getPublicKey())
                 .limit(32)
@@ -97,7 +97,7 @@ class RegistrationTest {
         ledger.awaitConfirmed(ledger.apply(new Operation.RegisterCommittee(wide), issuer));
         ledger.restartAll();
 
-        Registry released = ledger.call(callback -> ledger.clientEnvironment
+        Registry oldRegistry = ledger.call(callback -> ledger.clientEnvironment
                 .getNetwork()
                 .call(
                         ledger.getPrimary(0).getEndpoint(),
@@ -106,7 +106,7 @@ class RegistrationTest {
                         SimulatedLedger.INTERVAL,
                         callback));
 
-        assertThat(released.committees()).containsExactly(ledger.keys.committee, narrow);
+        assertThat(oldRegistry.committees()).containsExactly(ledger.keys.committee, narrow);
         assertThat(ledger.<Registry>call(ledger.client::getRegistry).committees())
                 .containsExactly(ledger.keys.committee, narrow, wide);
     }

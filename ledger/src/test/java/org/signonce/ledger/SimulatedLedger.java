@@ -101,7 +101,7 @@ final class SimulatedLedger {
     LedgerConfig config;
 
     /** From their next start, these nodes serve only the methods of the previous release. */
-    final Set<SimulatedMachine> releasedMachines = new HashSet<>();
+    final Set<SimulatedMachine> oldVersionMachines = new HashSet<>();
 
     final List<SimulatedMachine> machines = new ArrayList<>();
     private final Map<SimulatedMachine, LedgerNode> nodes = new HashMap<>();
@@ -189,7 +189,9 @@ final class SimulatedLedger {
         nodes.remove(machine);
         machine.boot(environment -> {
             LedgerNode node = new LedgerNode(
-                    releasedMachines.contains(machine) ? ReleasedMethods.restrictEnvironment(environment) : environment,
+                    oldVersionMachines.contains(machine)
+                            ? OldVersionMethods.restrictEnvironment(environment)
+                            : environment,
                     config,
                     directory,
                     keys.ledgerKey,

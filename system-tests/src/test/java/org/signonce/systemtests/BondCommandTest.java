@@ -152,7 +152,7 @@ class BondCommandTest {
 
     @Test
     @Order(6)
-    void interruptedReleaseIsCompletedByTheSameCommand() throws Exception {
+    void interruptedBondReleaseIsCompletedByTheSameCommand() throws Exception {
         runJsonCommand("bond", "post", "operator-3", "--issue", "--amount", 500);
         Object[] release = {"bond", "release", "operator-3"};
         interruptAfterSubmission(release);

@@ -19,7 +19,7 @@ import org.signonce.cli.common.ExitCode;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
-import org.signonce.cluster.ReleaseVersion;
+import org.signonce.cluster.SoftwareVersion;
 import org.signonce.cluster.local.JvmOptions;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.runtime.config.Json;
@@ -62,7 +62,7 @@ class ClusterLifeCycleTest {
         assertThat(listStates()).hasSize(7).containsOnly("ready");
         assertThat(getStatus().parseStdout().findValuesAsText("version"))
                 .hasSize(7)
-                .containsOnly(ReleaseVersion.CURRENT);
+                .containsOnly(SoftwareVersion.CURRENT);
         Deployment deployment = Deployment.load(directory);
         for (NodeSpec node : deployment.nodes()) {
             assertThat(NodeProbe.fetchPage(node, "/livez")).isEqualTo("ok\n");

@@ -469,7 +469,7 @@ class HttpApiTest {
     }
 
     @Test
-    void streamsAreLimitedPerMerchantAndReleasedOnDisconnection() throws Exception {
+    void streamsAreLimitedPerMerchantAndFreedOnDisconnection() throws Exception {
         List<Stream<String>> streams = new ArrayList<>();
         for (int index = 0; index < 16; index++) {
             streams.add(api.openEvidenceStream(1, apiKey, "none"));

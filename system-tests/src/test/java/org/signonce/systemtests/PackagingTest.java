@@ -62,7 +62,7 @@ class PackagingTest {
     }
 
     @Test
-    void releaseArchivePays() throws Exception {
+    void distributionArchivePays() throws Exception {
         Path installation = Files.createDirectory(root.resolve("installation"));
         try (Stream<Path> files = Files.list(clone.resolve("distribution/target"))) {
             Path archive = files.filter(file -> file.toString().endsWith(".tar.gz"))

@@ -49,8 +49,8 @@ final class PaymentIdProbe implements AutoCloseable {
     private long nextOffset;
     private int reversalCount;
 
-    PaymentIdProbe(Release release, Deployment deployment, Path directory, long seed) throws Exception {
-        credential = release.createTerminal(deployment, Files.createDirectories(directory));
+    PaymentIdProbe(PublishedVersion oldVersion, Deployment deployment, Path directory, long seed) throws Exception {
+        credential = oldVersion.createTerminal(deployment, Files.createDirectories(directory));
         lock = new OwnedLock(deployment, FUNDS);
         provenLock = lock.fetchStatus().getOrThrow().getProvenLock();
         gateways = new ArrayList<>(deployment.listNodes(Role.GATEWAY));

@@ -67,11 +67,11 @@ class RepeatedCommandTest {
     }
 
     @Test
-    void transferThatThePreviousReleaseLeftPendingIsPaidOnce() throws Exception {
-        Release release = Release.PREVIOUS.build();
+    void transferThatThePreviousVersionLeftPendingIsPaidOnce() throws Exception {
+        PublishedVersion oldVersion = PublishedVersion.PREVIOUS.build();
         Path wallet = CLUSTER.createDirectory("wallet");
-        release.runCommand(wallet, "wallet", "create", "-w", wallet, clusterOption);
-        release.runCommand(wallet, "wallet", "fund", "-w", wallet, "--issue", "--amount=1000");
+        oldVersion.runCommand(wallet, "wallet", "create", "-w", wallet, clusterOption);
+        oldVersion.runCommand(wallet, "wallet", "fund", "-w", wallet, "--issue", "--amount=1000");
         String recipient = ClusterExtension.generateKey().getPublicKey().toChecksummedHex();
         Object[] send = {"wallet", "send", "-w", wallet, "--to", recipient, "--amount=300"};
         Path networkFile = wallet.resolve("network.json");
@@ -85,7 +85,7 @@ class RepeatedCommandTest {
                     Files.readString(networkFile)
                             .replace(gateway.toAddress() + '"', gateway.host() + ':' + socket.getLocalPort() + '"'));
         }
-        assertThatThrownBy(() -> release.runCommand(wallet, send)).hasMessageContaining("pending");
+        assertThatThrownBy(() -> oldVersion.runCommand(wallet, send)).hasMessageContaining("pending");
         Files.writeString(networkFile, networkText);
 
         assertThat(CommandResult.runCommand(send).requireSuccess().stderr()).contains("Resuming");
@@ -176,12 +176,12 @@ class RepeatedCommandTest {
                 "register",
                 JoinedOperator.generateFiles(CLUSTER, "leaver").getPublicFile());
         repeatCommand(cluster, "committee", "register", 7, "--operators=operator-0", "--threshold=1");
-        for (List<String> release : List.of(List.of("operator", "leave"), List.of("bond", "release"))) {
+        for (List<String> oldVersion : List.of(List.of("operator", "leave"), List.of("bond", "release"))) {
             assertThat(repeatCommand(cluster, "bond", "post", "leaver", "--issue", "--amount=500")
                             .at("/bond/amount")
                             .asLong())
                     .isEqualTo(500);
-            assertThat(repeatCommand(cluster, release.get(0), release.get(1), "leaver")
+            assertThat(repeatCommand(cluster, oldVersion.get(0), oldVersion.get(1), "leaver")
                             .get("released_amount")
                             .asLong())
                     .isEqualTo(500);

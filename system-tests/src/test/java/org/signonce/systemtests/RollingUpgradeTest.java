@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.signonce.cluster.Directories;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
-import org.signonce.cluster.ReleaseVersion;
+import org.signonce.cluster.SoftwareVersion;
 import org.signonce.cluster.local.LocalCluster;
 import org.signonce.testkit.bench.BenchRun;
 import org.signonce.testkit.report.BenchReport;
@@ -61,16 +61,16 @@ class RollingUpgradeTest {
     @Test
     @Timeout(45 * 60)
     void everyNodeIsReplacedUnderLoadWithoutAViolationOrAFailedPayment() throws Exception {
-        Release release = Release.PREVIOUS.build();
+        PublishedVersion oldVersion = PublishedVersion.PREVIOUS.build();
         Directories.deleteRecursively(directory);
         Path topologyFile = Files.writeString(Files.createDirectories(directory).resolve("topology.json"), TOPOLOGY);
-        release.runCommand(directory, "cluster", "up", "--cluster", clusterDirectory, "--topology", topologyFile);
+        oldVersion.runCommand(directory, "cluster", "up", "--cluster", clusterDirectory, "--topology", topologyFile);
         try (LocalCluster cluster = LocalCluster.attach(clusterDirectory)) {
             cluster.takeOwnership();
-            try (var program = new TapProgramRunner(release, cluster.getDeployment(), directory);
+            try (var program = new TapProgramRunner(oldVersion, cluster.getDeployment(), directory);
                     var splitCoins = new SplitCoins(cluster.getDeployment());
                     var idProbe = new PaymentIdProbe(
-                            release, cluster.getDeployment(), directory.resolve("probe"), ORDER_SEED)) {
+                            oldVersion, cluster.getDeployment(), directory.resolve("probe"), ORDER_SEED)) {
 
                 List<NodeSpec> nodes = new ArrayList<>(cluster.getDeployment().nodes());
                 Collections.shuffle(nodes, new Random(ORDER_SEED));
@@ -80,14 +80,14 @@ class RollingUpgradeTest {
                 // expected to take.
                 for (int durationSeconds = FIRST_RUN_SECONDS; !remainingNodes.isEmpty(); ) {
                     int initialCount = remainingNodes.size();
-                    runCheckedLoad(durationSeconds, new UpgradeScenario(remainingNodes, program, idProbe, release));
+                    runCheckedLoad(durationSeconds, new UpgradeScenario(remainingNodes, program, idProbe, oldVersion));
                     int expectedSeconds =
                             durationSeconds * remainingNodes.size() / (initialCount - remainingNodes.size());
                     durationSeconds = Math.min(MAX_RUN_SECONDS, expectedSeconds + MARGIN_SECONDS);
                 }
 
                 runCommand("acquirer", "rotate-key");
-                runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, idProbe, release));
+                runCheckedLoad(5, new UpgradeScenario(remainingNodes, program, idProbe, oldVersion));
 
                 program.assertTapsSettled();
                 idProbe.assertBalances();
@@ -129,24 +129,27 @@ class RollingUpgradeTest {
         private final Queue<NodeSpec> remainingNodes;
         private final TapProgramRunner program;
         private final PaymentIdProbe idProbe;
-        private final Release release;
+        private final PublishedVersion oldVersion;
         private RunContext context;
         private RunContext.RunningTask task;
         private RunContext.RunningTask probeTask;
         private volatile boolean isStopping;
 
         UpgradeScenario(
-                Queue<NodeSpec> remainingNodes, TapProgramRunner program, PaymentIdProbe idProbe, Release release) {
+                Queue<NodeSpec> remainingNodes,
+                TapProgramRunner program,
+                PaymentIdProbe idProbe,
+                PublishedVersion oldVersion) {
             this.idProbe = idProbe;
             this.remainingNodes = remainingNodes;
             this.program = program;
-            this.release = release;
+            this.oldVersion = oldVersion;
         }
 
         @Override
         public void prepare(RunContext runContext) throws Exception {
             context = runContext;
-            program.start(release.getClassPath());
+            program.start(oldVersion.getClassPath());
             idProbe.runRound();
             program.waitForMoreTaps(20);
         }
@@ -157,10 +160,10 @@ class RollingUpgradeTest {
                 while (!isStopping && !remainingNodes.isEmpty()) {
                     NodeSpec node = remainingNodes.remove();
                     restarts.add(node.name() + " at timeMillis=" + System.currentTimeMillis());
-                    assertThat(NodeProbe.fetchVersion(node)).isNotEqualTo(ReleaseVersion.CURRENT);
+                    assertThat(NodeProbe.fetchVersion(node)).isNotEqualTo(SoftwareVersion.CURRENT);
                     CommandResult.runCommand("cluster", "restart", node.name(), "--cluster", clusterDirectory)
                             .requireSuccess();
-                    assertThat(NodeProbe.fetchVersion(node)).isEqualTo(ReleaseVersion.CURRENT);
+                    assertThat(NodeProbe.fetchVersion(node)).isEqualTo(SoftwareVersion.CURRENT);
                     idProbe.recordUpgrade(node);
                 }
             });

@@ -66,7 +66,7 @@ class ShardMapConsensusTest {
     }
 
     @Test
-    void restoredFirstNodeOfAnOperatorThatGrewUnderAnEarlierReleaseDoesNotLead() throws Exception {
+    void restoredFirstNodeOfAnOperatorThatGrewUnderAnEarlierVersionDoesNotLead() throws Exception {
         try (var group = new ShardMapGroup(directory, 4, 1)) {
             group.withdrawAnnouncement();
             backUpFirstNodeAndGrow(group);

@@ -34,14 +34,14 @@ final class TapProgramRunner implements AutoCloseable {
     private final PublicKey merchant;
     private Process process;
 
-    TapProgramRunner(Release release, Deployment deployment, Path directory) throws Exception {
+    TapProgramRunner(PublishedVersion oldVersion, Deployment deployment, Path directory) throws Exception {
         this.deployment = deployment;
         this.directory = directory;
         this.logFile = directory.resolve("taps.log");
         Path cluster = deployment.directory();
-        release.runCommand(directory, "wallet", "create", "--cluster", cluster, "-w", "wallet");
-        release.runCommand(directory, "wallet", "fund", "-w", "wallet", "--issue", "--amount", FUNDS);
-        merchant = release.createTerminal(deployment, directory).merchant();
+        oldVersion.runCommand(directory, "wallet", "create", "--cluster", cluster, "-w", "wallet");
+        oldVersion.runCommand(directory, "wallet", "fund", "-w", "wallet", "--issue", "--amount", FUNDS);
+        merchant = oldVersion.createTerminal(deployment, directory).merchant();
     }
 
     /** Starts the program with the SDK on {@code classPath}. */

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.signonce.cluster.ReleaseVersion;
+import org.signonce.cluster.SoftwareVersion;
 
 /** Every copy of the version equals that of {@code pom.xml}. {@link ClusterLifeCycleTest} checks what nodes report. */
 class VersionTest {
@@ -30,20 +30,20 @@ class VersionTest {
                 "docs/operator-guide.md"
             })
     void fileNamesTheCurrentVersion(String path) throws IOException {
-        assertThat(findMatches(VERSION_REFERENCE, path)).containsOnly(ReleaseVersion.CURRENT);
+        assertThat(findMatches(VERSION_REFERENCE, path)).containsOnly(SoftwareVersion.CURRENT);
     }
 
     @Test
     void commandPrintsTheCurrentVersion() {
         assertThat(CommandResult.runCommand("version").requireSuccess().stdout())
-                .startsWith("signonce " + ReleaseVersion.CURRENT + " ");
+                .startsWith("signonce " + SoftwareVersion.CURRENT + " ");
     }
 
     @Test
-    void changelogGivesTheCurrentAndThePreviousReleaseTheirOwnVersions() throws IOException {
+    void changelogHasTheCurrentAndThePreviousVersion() throws IOException {
         assertThat(findMatches("(?m)^## (\\S+)", "CHANGELOG.md"))
                 .doesNotHaveDuplicates()
-                .startsWith(ReleaseVersion.CURRENT, Release.PREVIOUS.version());
+                .startsWith(SoftwareVersion.CURRENT, PublishedVersion.PREVIOUS.version());
     }
 
     private static List<String> findMatches(String regex, String path) throws IOException {

@@ -68,7 +68,7 @@ final class VoteIndex {
         /** The first {@code releasedCount} are null. */
         final List<@Nullable Bundle> bundles = new ArrayList<>();
 
-        int releasedCount;
+        int evictedCount;
         long lastTick;
         long byteCount;
         boolean closed;
@@ -80,15 +80,15 @@ final class VoteIndex {
         }
 
         /**
-         * Releases bundles until the source uses at most half of its share, and returns whether that sufficed. Dropping only
+         * Evicts bundles until the source uses at most half of its share, and returns whether that sufficed. Dropping only
          * whole generations would make the heap swing by a third.
          */
-        boolean releaseExcessBundles(Consumer<Bundle> listener) {
+        boolean evictExcessBundles(Consumer<Bundle> listener) {
             while (source.indexedBytes > source.maxIndexedBytes / 2) {
-                if (releasedCount == bundles.size()) {
+                if (evictedCount == bundles.size()) {
                     return false;
                 }
-                Bundle bundle = Objects.requireNonNull(bundles.set(releasedCount++, null));
+                Bundle bundle = Objects.requireNonNull(bundles.set(evictedCount++, null));
                 charge(-(bundle.encoded().length + BUNDLE_OVERHEAD_BYTES));
                 listener.accept(bundle);
             }
@@ -134,7 +134,7 @@ final class VoteIndex {
     boolean containsStatementEntry(Statement statement, Statement.Entry entry) {
         long fingerprint = computeFingerprint(statement, entry);
         for (Generation generation : generations) {
-            if (generation.bundleIndexesByStatementEntry.getOrDefault(fingerprint, -1) >= generation.releasedCount) {
+            if (generation.bundleIndexesByStatementEntry.getOrDefault(fingerprint, -1) >= generation.evictedCount) {
                 return true;
             }
         }
@@ -228,7 +228,7 @@ final class VoteIndex {
                     || currentTick - generation.firstTick >= maxAgeTicks / GENERATIONS_PER_LIFETIME;
             long ageTicks = currentTick - generation.lastTick - 1;
             if (ageTicks >= TICKS_PER_RETENTION
-                    && (ageTicks >= maxAgeTicks || !generation.releaseExcessBundles(evictionListener))) {
+                    && (ageTicks >= maxAgeTicks || !generation.evictExcessBundles(evictionListener))) {
                 source.indexedBytes -= generation.byteCount;
                 iterator.remove();
             }

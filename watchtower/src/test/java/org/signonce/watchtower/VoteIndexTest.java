@@ -41,7 +41,7 @@ class VoteIndexTest {
     }
 
     @Test
-    void staysNearHalfOfTheShareByReleasingTheOldestBundles() {
+    void staysNearHalfOfTheShareByEvictingTheOldestBundles() {
         var network = new TestNetwork(1);
         var owner = network.createKey();
         var lock = network.createLock(owner, 1_000);

@@ -120,11 +120,11 @@ public final class BondCommand {
             @Mixin RegistryOptions options,
             @Parameters(paramLabel = "OPERATOR", description = OPERATOR_HELP) String operatorName)
             throws IOException {
-        runRelease(options, operatorName, _ -> true);
+        runBondRelease(options, operatorName, _ -> true);
     }
 
-    /** Completes an unfinished release of the operator's bond, or starts one if {@code startsRelease} accepts the bond. */
-    static void runRelease(RegistryOptions options, String operatorName, Predicate<BondView> startsRelease)
+    /** Completes an unfinished release of the operator's bond, or starts one if {@code startsBondRelease} accepts the bond. */
+    static void runBondRelease(RegistryOptions options, String operatorName, Predicate<BondView> startsBondRelease)
             throws IOException {
         try (RegistryClient registry = options.connect()) {
             PublicKey operator = RegistryClient.findOperatorKey(registry.fetchOperatorNames(), operatorName);
@@ -133,10 +133,10 @@ public final class BondCommand {
                 if (retry.findValue("bond", BondView.class)
                                 .filter(stored -> stored.amount() > 0)
                                 .isPresent()
-                        || startsRelease.test(bond)) {
+                        || startsBondRelease.test(bond)) {
                     // The earlier rules would pay the bond to the account of the voting key, which every node holds.
                     registry.fetchActivePolicy();
-                    submitRelease(options, registry, retry, bond);
+                    submitBondRelease(options, registry, retry, bond);
                 }
             });
         }
@@ -153,7 +153,7 @@ public final class BondCommand {
         return bond.minBond() - bond.amount();
     }
 
-    private static void submitRelease(
+    private static void submitBondRelease(
             RegistryOptions options, RegistryClient registry, RetryRecord retry, BondView currentBond)
             throws IOException {
         BondView bond = retry.storeIfAbsent("bond", BondView.class, currentBond);
@@ -171,7 +171,7 @@ public final class BondCommand {
                         ? RegistryClient.createRefusal(
                                 outcome,
                                 "the bond of %s can be released only %s"
-                                        .formatted(operatorName, bond.describeRelease()))
+                                        .formatted(operatorName, bond.describeBondRelease()))
                         : RegistryClient.describeRefusal(outcome));
         options.output.printResult(
                 Map.of(

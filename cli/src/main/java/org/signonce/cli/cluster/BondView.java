@@ -67,7 +67,7 @@ record BondView(
     }
 
     /** Completes the sentence "The bond can be released ...". */
-    String describeRelease() {
+    String describeBondRelease() {
         if (releasable) {
             return "now";
         }
@@ -91,7 +91,7 @@ record BondView(
                     state,
                     bond.pendingClaimAmount,
                     bond.paidClaimAmount,
-                    bond.describeRelease());
+                    bond.describeBondRelease());
             bond.payers.forEach(payer -> payerTable.addRow(bond.operator, payer.account(), payer.amount()));
         }
         return bonds.stream().allMatch(bond -> bond.payers.isEmpty()) ? table.toString() : table + "\n" + payerTable;

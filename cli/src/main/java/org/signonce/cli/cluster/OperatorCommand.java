@@ -140,7 +140,7 @@ public final class OperatorCommand {
     void leaveNetwork(
             @Mixin RegistryOptions options, @Parameters(paramLabel = "NAME", description = "The operator.") String name)
             throws IOException {
-        BondCommand.runRelease(options, name, bond -> {
+        BondCommand.runBondRelease(options, name, bond -> {
             requireFreeToLeave(name, bond);
             if (bond.amount() == 0) {
                 options.output.printResult(Map.of("released_amount", 0), "%s has no bond left".formatted(name));
@@ -164,7 +164,7 @@ public final class OperatorCommand {
                     ExitCode.UNAVAILABLE,
                     "pending",
                     "%s can leave %s. Keep its nodes running until then, and repeat the command"
-                            .formatted(name, bond.describeRelease()));
+                            .formatted(name, bond.describeBondRelease()));
         }
     }
 

@@ -80,7 +80,7 @@ final class RetireOperatorCommand implements Callable<Integer> {
         BondView bond = BondView.fetch(registry, name, operator);
         options.output.printResult(
                 Map.of("retired_committee_ids", committeeIds, "bond", bond),
-                text + "%s can leave %s.".formatted(name, bond.describeRelease()));
+                text + "%s can leave %s.".formatted(name, bond.describeBondRelease()));
     }
 
     /** Returns the successor's terms under the ID of {@code committee}. */

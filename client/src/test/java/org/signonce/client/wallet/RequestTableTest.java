@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class RequestTableTest {
     @Test
-    void idWithAnUnpairedSurrogateFindsTheKeyThatAnEarlierReleaseStored() {
+    void idWithAnUnpairedSurrogateFindsTheKeyThatAnEarlierVersionStored() {
         String storedKey = "requestId=gift ?";
 
         assertThat(RequestTable.createKey("gift \uD83C", storedKey::equals)).isEqualTo(storedKey);

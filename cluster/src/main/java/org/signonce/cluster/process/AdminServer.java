@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.signonce.cluster.ReleaseVersion;
+import org.signonce.cluster.SoftwareVersion;
 import org.signonce.cluster.node.CertificateService;
 import org.signonce.cluster.node.NodeContext;
 import org.signonce.runtime.Node;
@@ -119,7 +119,7 @@ final class AdminServer implements AutoCloseable {
 
     private Page createStatusPage(Node started) {
         Map<String, Object> status = new LinkedHashMap<>(started.getStatus());
-        status.put("version", ReleaseVersion.CURRENT);
+        status.put("version", SoftwareVersion.CURRENT);
         status.compute("not_ready_reason", (_, _) -> findUnreadyReason());
         AccessGuard guard = environment.findGuard();
         if (guard != null) {

@@ -47,7 +47,7 @@ public final class AdmissionControl {
     }
 
     /**
-     * Reserves memory for a payment until {@link #release}. It also refuses a request that has waited for half of its timeout, which
+     * Reserves memory for a payment until {@link #free}. It also refuses a request that has waited for half of its timeout, which
      * drains the backlog of a pause.
      */
     public boolean tryAdmit(Permit permit, long nowMillis) {
@@ -89,8 +89,8 @@ public final class AdmissionControl {
     }
 
     /** Frees the capacity of a payment on which no work remains, which may be after its deadline. */
-    public void release(Permit permit, PaymentOutcome outcome, long nowMillis) {
-        (permit.isSuspect ? suspectPayments : otherPayments).release(permit);
+    public void free(Permit permit, PaymentOutcome outcome, long nowMillis) {
+        (permit.isSuspect ? suspectPayments : otherPayments).free(permit);
         getLoad(permit).finishPayment(permit, nowMillis);
         suspects.recordOutcome(permit, outcome);
     }

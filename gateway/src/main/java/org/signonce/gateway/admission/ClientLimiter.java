@@ -22,17 +22,17 @@ final class ClientLimiter {
         }
         boolean isAcquired = clients.tryAcquire(ANONYMOUS_CLIENT, limit);
         if (!isAcquired) {
-            anonymousConnections.release(permit.connectionId);
+            anonymousConnections.free(permit.connectionId);
         }
         return isAcquired;
     }
 
-    void release(Permit permit) {
+    void free(Permit permit) {
         GatewayCredential credential = permit.request.credential();
         if (credential == null) {
-            anonymousConnections.release(permit.connectionId);
+            anonymousConnections.free(permit.connectionId);
         }
-        clients.release(credential == null ? ANONYMOUS_CLIENT : credential.merchant());
+        clients.free(credential == null ? ANONYMOUS_CLIENT : credential.merchant());
     }
 
     /** Returns whether the client of {@code permit} holds more than all others together. */

@@ -244,7 +244,7 @@ public final class CommitteeLoad {
 
     private void stopVoting(Permit permit, Batch batch) {
         if (!batch.isAbandoned) {
-            votingPayments.release(permit);
+            votingPayments.free(permit);
         }
         if (--batch.votingCount == 0) {
             batch.permits.clear();
@@ -311,7 +311,7 @@ public final class CommitteeLoad {
             runningBatches.removeFirst().isAbandoned = true;
             batch.permits.stream()
                     .filter(permit -> permit.batch != null && !permit.isCertified)
-                    .forEach(votingPayments::release);
+                    .forEach(votingPayments::free);
         }
     }
 }

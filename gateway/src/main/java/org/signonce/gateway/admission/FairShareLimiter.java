@@ -25,7 +25,7 @@ public final class FairShareLimiter<K> {
         return true;
     }
 
-    public void release(K client) {
+    public void free(K client) {
         countsByClient.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
         totalCount--;
     }

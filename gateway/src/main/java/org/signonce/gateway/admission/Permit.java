@@ -4,7 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 
-/** One payment's claim on the gateway's capacity, from {@link AdmissionControl#tryAdmit} to {@link AdmissionControl#release}. */
+/** One payment's share of the gateway's capacity, from {@link AdmissionControl#tryAdmit} to {@link AdmissionControl#free}. */
 public final class Permit {
     final PaymentRequest request;
     final long connectionId;

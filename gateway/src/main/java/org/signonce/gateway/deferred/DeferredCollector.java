@@ -86,7 +86,7 @@ final class DeferredCollector {
                 undecided.set(index);
                 queue.add(
                         new QueuedTap(connectionId, credential, payment, environment.getMonotonicMillis(), outcome -> {
-                            openTaps.release(credential.merchant());
+                            openTaps.free(credential.merchant());
                             countOutcome(outcome);
                             outcomes.set(outcomeIndex, outcome);
                             undecided.clear(outcomeIndex);

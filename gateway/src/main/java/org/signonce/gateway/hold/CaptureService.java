@@ -158,7 +158,7 @@ public final class CaptureService {
         private void finishItems(List<Item> submitted, CallResult<List<Decision>> result) {
             for (int index = 0; index < submitted.size(); index++) {
                 Item item = submitted.get(index);
-                openCaptures.release(item.getMerchant());
+                openCaptures.free(item.getMerchant());
                 item.callback()
                         .accept(
                                 result instanceof CallResult.Success<List<Decision>>(List<Decision> decisions)

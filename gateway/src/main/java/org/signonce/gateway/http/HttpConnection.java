@@ -118,7 +118,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         environment.execute(() -> {
             state = State.REJECTED;
             handlePipelined();
-            releaseRequest();
+            freeRequest();
         });
     }
 
@@ -194,7 +194,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void finishExchange(boolean keepsAlive) {
-        releaseRequest();
+        freeRequest();
         if (!keepsAlive || !channel.isActive()) {
             close();
             return;
@@ -304,14 +304,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void rejectConnection(ApiError error) {
         state = State.REJECTED;
-        releaseRequest();
+        freeRequest();
         setTimeout(READ_TIMEOUT_MILLIS);
         new Exchange(channel, this, environment.getMonotonicNanos(), /* keepsAlive= */ false).sendError(error);
     }
 
-    private void releaseRequest() {
+    private void freeRequest() {
         if (partial != null) {
-            server.getBodyByteLimiter().release(partial.request().caller().getLimiterKey(), reservedBytes);
+            server.getBodyByteLimiter().free(partial.request().caller().getLimiterKey(), reservedBytes);
         }
         partial = null;
         reservedBytes = 0;

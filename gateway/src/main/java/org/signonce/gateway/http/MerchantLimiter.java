@@ -58,7 +58,7 @@ final class MerchantLimiter {
     private void removeExchange(Exchange exchange) {
         PublicKey merchant = merchantsByExchange.remove(exchange);
         if (merchant != null) {
-            release(merchant, 1);
+            free(merchant, 1);
         }
     }
 
@@ -70,7 +70,7 @@ final class MerchantLimiter {
         return true;
     }
 
-    void release(PublicKey merchant, int count) {
+    void free(PublicKey merchant, int count) {
         addToCount(merchant, -count);
     }
 

@@ -106,7 +106,7 @@ final class WalletApiHandler extends ChannelDuplexHandler {
         cancelCloseTimer();
         // A forwarded call keeps its reservation until the node has answered.
         if (partial != null) {
-            releaseBytes();
+            freeBytes();
         }
         context.fireChannelInactive();
     }
@@ -181,7 +181,7 @@ final class WalletApiHandler extends ChannelDuplexHandler {
         boolean isBodyComplete = partial == null;
         partial = null;
         isResponding = true;
-        releaseBytes();
+        freeBytes();
         boolean fitsBudget =
                 !(result instanceof CallResult.Success<byte[]>(byte[] body)) || tryReserveBytes(body.length);
         FullHttpResponse response = createResponse(fitsBudget ? result : OVERLOADED);
@@ -190,7 +190,7 @@ final class WalletApiHandler extends ChannelDuplexHandler {
         relay.countResponse(response.status().code());
         scheduleClose(context, IDLE_TIMEOUT_MILLIS);
         var _ = context.writeAndFlush(response).addListener(write -> {
-            releaseBytes();
+            freeBytes();
             isResponding = !keepsAlive;
             if (!write.isSuccess() || (isBodyComplete && !keepsAlive)) {
                 cancelCloseTimer();
@@ -264,8 +264,8 @@ final class WalletApiHandler extends ChannelDuplexHandler {
         return isReserved;
     }
 
-    private void releaseBytes() {
-        relay.getByteBudget().release(client, reservedBytes);
+    private void freeBytes() {
+        relay.getByteBudget().free(client, reservedBytes);
         reservedBytes = 0;
     }
 

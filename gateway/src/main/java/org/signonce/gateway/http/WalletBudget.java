@@ -33,7 +33,7 @@ final class WalletBudget {
         return true;
     }
 
-    synchronized void release(WalletClient client, long amount) {
+    synchronized void free(WalletClient client, long amount) {
         addUsage(client, -amount);
     }
 

@@ -82,12 +82,12 @@ final class WalletCallLimiter {
         }
         environment.getNetwork().call(node, request, timeout, result -> {
             if (usage != null) {
-                Runnable release = () -> usage.budget.release(client, usage.amount);
+                Runnable free = () -> usage.budget.free(client, usage.amount);
                 if (result instanceof CallResult.Failure<?> failure && failure.code() == ErrorCode.TIMEOUT) {
                     // The ledger still holds a watch.
-                    environment.schedule(Duration.ofMillis(usage.waitMillis), release);
+                    environment.schedule(Duration.ofMillis(usage.waitMillis), free);
                 } else {
-                    release.run();
+                    free.run();
                 }
             }
             callback.accept(result);
@@ -98,7 +98,7 @@ final class WalletCallLimiter {
         WalletBudget budget = rateBudgetsByNode.computeIfAbsent(node, _ -> new WalletBudget(MAX_RECENT_CALLS));
         boolean isAcquired = budget.tryAcquire(client, 1);
         if (isAcquired) {
-            environment.schedule(RATE_WINDOW, () -> budget.release(client, 1));
+            environment.schedule(RATE_WINDOW, () -> budget.free(client, 1));
         }
         return isAcquired;
     }

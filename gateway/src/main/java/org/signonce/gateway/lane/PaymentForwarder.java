@@ -282,7 +282,7 @@ public final class PaymentForwarder {
             if (!isFinished) {
                 isFinished = true;
                 timer.cancel();
-                limiter.release(client);
+                limiter.free(client);
                 listener.onOutcome(mayBeSettled || openAttemptCount > 0 ? weakenOutcome(outcome) : outcome);
             }
         }

@@ -348,7 +348,7 @@ public final class PaymentService {
                     case CollectionResult.Certified<PaymentAttempt> quorum
                     when attempt.paymentIdDecision == Decision.THIS_SPEND && awaitsOtherHomes -> {
                         attempt.transitionToAwaitingPaymentId(quorum);
-                        running.releaseQuorum(quorum);
+                        running.enqueueQuorum(quorum);
                         continue;
                     }
                     case CollectionResult.Certified<PaymentAttempt> _
@@ -359,7 +359,7 @@ public final class PaymentService {
                                 PaymentOutcome.PENDING,
                                 attempt.deadlineMillis,
                                 beginResolving(attempt, nowMillis));
-                        admission.release(attempt.permit, PaymentOutcome.PENDING, nowMillis);
+                        admission.free(attempt.permit, PaymentOutcome.PENDING, nowMillis);
                     }
                     case CollectionResult.Certified<PaymentAttempt> quorum -> {
                         if (tryBeginStoring(attempt, quorum.certificate(), timeCheck, nowMillis)) {
@@ -428,7 +428,7 @@ public final class PaymentService {
             attempt.transitionToFinished(outcome);
             deliverOutcome(attempt, nowMillis);
         }
-        admission.release(attempt.permit, outcome, nowMillis);
+        admission.free(attempt.permit, outcome, nowMillis);
     }
 
     /** Moves {@code attempt} to RESOLVING, and returns the callback for the resolver's outcome. */
@@ -479,7 +479,7 @@ public final class PaymentService {
         private final List<PaymentAttempt> batch;
 
         /** The held quorums whose payment IDs are decided. They share one bundle. */
-        private final List<CollectionResult<PaymentAttempt>> releasedQuorums = new ArrayList<>();
+        private final List<CollectionResult<PaymentAttempt>> queuedQuorums = new ArrayList<>();
 
         private Cancellable timer = Cancellable.NONE;
         private Cancellable lingerTimer = Cancellable.NONE;
@@ -499,27 +499,27 @@ public final class PaymentService {
                 paymentIds.decidePaymentId(spend, attempt.deadlineMillis, decision -> {
                     attempt.paymentIdDecision = decision;
                     if (attempt.heldQuorum != null) {
-                        releaseQuorum(attempt.heldQuorum);
+                        enqueueQuorum(attempt.heldQuorum);
                     }
-                    if (--openQueryCount == 0 && !releasedQuorums.isEmpty()) {
-                        environment.execute(this::storeReleasedQuorums);
+                    if (--openQueryCount == 0 && !queuedQuorums.isEmpty()) {
+                        environment.execute(this::storeQueuedQuorums);
                     }
                 });
             }
         }
 
-        void releaseQuorum(CollectionResult<PaymentAttempt> quorum) {
-            releasedQuorums.add(quorum);
-            if (releasedQuorums.size() == 1) {
-                lingerTimer = environment.schedule(BUNDLE_LINGER, this::storeReleasedQuorums);
+        void enqueueQuorum(CollectionResult<PaymentAttempt> quorum) {
+            queuedQuorums.add(quorum);
+            if (queuedQuorums.size() == 1) {
+                lingerTimer = environment.schedule(BUNDLE_LINGER, this::storeQueuedQuorums);
             }
         }
 
-        private void storeReleasedQuorums() {
+        private void storeQueuedQuorums() {
             lingerTimer.cancel();
-            List<CollectionResult<PaymentAttempt>> released = List.copyOf(releasedQuorums);
-            releasedQuorums.clear();
-            storeCertified(released, this, /* awaitsOtherHomes= */ false);
+            List<CollectionResult<PaymentAttempt>> quorums = List.copyOf(queuedQuorums);
+            queuedQuorums.clear();
+            storeCertified(quorums, this, /* awaitsOtherHomes= */ false);
         }
 
         void finishAttempts(List<PaymentAttempt> finished) {

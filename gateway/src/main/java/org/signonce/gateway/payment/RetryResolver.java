@@ -179,7 +179,7 @@ public final class RetryResolver {
                 isFinished = true;
                 timer.cancel();
                 queue.unsentLookups.remove(this);
-                queue.limiter.release(client);
+                queue.limiter.free(client);
                 callback.accept(outcome);
             }
         }

@@ -126,7 +126,7 @@ public final class HomeMethods {
         /** Asks the server to bind itself to the caller. */
         BIND,
         /** Asks the server to forget the caller's promise. */
-        RELEASE
+        CANCEL_PROMISE
     }
 
     /** {@code member} is the caller's index in its group. */

@@ -57,7 +57,7 @@ final class HomeReplica {
     private State state = State.COPYING;
     private int holder = NO_HOLDER;
 
-    /** Grows with each promise, so that the release of an earlier one has no effect. */
+    /** Grows with each promise, so that the cancellation of an earlier one has no effect. */
     private long bindingNumber;
 
     private boolean isStopping;
@@ -171,15 +171,15 @@ final class HomeReplica {
      * Returns whether any peer that runs could restart now. With both peers running, this member must be able to decide with either. With
      * one missing, the hand-over must be complete in both directions, because this process holds no promise that its predecessor held.
      *
-     * @param runsOldRelease tests a member index; such a peer makes no hand-over
+     * @param runsOldVersion tests a member index; such a peer makes no hand-over
      */
-    boolean canReplacePeer(IntPredicate runsOldRelease) {
+    boolean canReplacePeer(IntPredicate runsOldVersion) {
         if (peers.stream().allMatch(Peer::isResponding)) {
             return holder == NO_HOLDER && peers.stream().noneMatch(Peer::isBoundToOtherPeer);
         }
         return peers.stream()
                 .filter(peer -> peer.isResponding() && peer.isOtherPeerMissing())
-                .anyMatch(peer -> runsOldRelease.test(peer.member) || (peer.hasPromised && peer.holdsOwnPromise()));
+                .anyMatch(peer -> runsOldVersion.test(peer.member) || (peer.hasPromised && peer.holdsOwnPromise()));
     }
 
     /** Polls both peers again, because an earlier reply may be from a process that has since stopped or been paused. */
@@ -193,14 +193,14 @@ final class HomeReplica {
      * Returns whether this member is not yet known to be able to restart, although a peer may still make that possible. It can restart if
      * both peers respond, or one that holds its promise.
      *
-     * @param runsOldRelease tests a member index; such a peer makes no hand-over
+     * @param runsOldVersion tests a member index; such a peer makes no hand-over
      */
-    boolean isHandOverPending(IntPredicate runsOldRelease) {
+    boolean isHandOverPending(IntPredicate runsOldVersion) {
         boolean canRestart = peers.stream().allMatch(Peer::isResponding)
                 || peers.stream().anyMatch(peer -> peer.isResponding() && peer.holdsOwnPromise());
         return isReady()
                 && !canRestart
-                && peers.stream().anyMatch(peer -> peer.mayBeRunning() && !runsOldRelease.test(peer.member));
+                && peers.stream().anyMatch(peer -> peer.mayBeRunning() && !runsOldVersion.test(peer.member));
     }
 
     /** Serves from memory in every state, because all members may have restarted, and an unsynced entry may still be decided. */
@@ -218,7 +218,7 @@ final class HomeReplica {
         switch (request.purpose()) {
             case FOLLOW -> {}
             case RECOVER -> peer.cancellationCount++;
-            case RELEASE -> {
+            case CANCEL_PROMISE -> {
                 peer.cancellationCount++;
                 peer.hasPromised = false;
             }
@@ -251,7 +251,7 @@ final class HomeReplica {
         if (peer.isOtherPeerMissing()) {
             return peer.hasPromised ? CopyPurpose.FOLLOW : CopyPurpose.BIND;
         }
-        return holder == peer.member ? CopyPurpose.RELEASE : CopyPurpose.FOLLOW;
+        return holder == peer.member ? CopyPurpose.CANCEL_PROMISE : CopyPurpose.FOLLOW;
     }
 
     private void pollPeer(Peer peer) {
@@ -276,7 +276,7 @@ final class HomeReplica {
                     store.getTable().contestDisputedKeys();
                     peer.hasPromised = true;
                 }
-                if (purpose == CopyPurpose.RELEASE && bindingNumber == sentBindingNumber) {
+                if (purpose == CopyPurpose.CANCEL_PROMISE && bindingNumber == sentBindingNumber) {
                     holder = NO_HOLDER;
                 }
             }

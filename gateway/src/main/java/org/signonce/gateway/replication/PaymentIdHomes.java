@@ -113,7 +113,7 @@ public final class PaymentIdHomes {
     /** Returns whether this member can take the place of a peer that stops now. */
     public boolean canReplacePeer() {
         boolean isHome = store.getSeal() == 0 || groups.getOwnIndex() < store.getSeal();
-        return (!isHome || store.getLayout() == store.getSeal()) && replica.canReplacePeer(this::runsOldRelease);
+        return (!isHome || store.getLayout() == store.getSeal()) && replica.canReplacePeer(this::runsOldVersion);
     }
 
     /** Makes {@link #isHandOverPending} ignore the replies to all earlier calls. */
@@ -123,7 +123,7 @@ public final class PaymentIdHomes {
 
     /** Returns whether a restart now might need a peer that is down, although a reply or a hand-over may soon rule that out. */
     public boolean isHandOverPending() {
-        return replica.isHandOverPending(this::runsOldRelease);
+        return replica.isHandOverPending(this::runsOldVersion);
     }
 
     /** Returns why this gateway cannot take part in decisions although it has recovered, or null. */
@@ -152,7 +152,7 @@ public final class PaymentIdHomes {
         member.agreeOnEntries(request, callback);
     }
 
-    private boolean runsOldRelease(int memberIndex) {
+    private boolean runsOldVersion(int memberIndex) {
         return monitor.isOld(groups.getMembership().members().get(memberIndex));
     }
 

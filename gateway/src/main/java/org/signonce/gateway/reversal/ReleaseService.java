@@ -140,7 +140,7 @@ public final class ReleaseService {
                 countingCallback.accept(ReleaseRound.Result.UNAVAILABLE);
                 return;
             }
-            var item = new ReleaseRound.Item(request, countingCallback.andThen(_ -> openRequests.release(client)));
+            var item = new ReleaseRound.Item(request, countingCallback.andThen(_ -> openRequests.free(client)));
             queue.addItem(client, new QueuedItem(item, environment.getMonotonicMillis() + MAX_WAIT_MILLIS));
             if (!isScheduled) {
                 isScheduled = true;

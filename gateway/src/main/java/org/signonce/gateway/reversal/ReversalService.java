@@ -275,7 +275,7 @@ public final class ReversalService {
                 return;
             }
             isAnswered = true;
-            openRequests.release(client);
+            openRequests.free(client);
             reversal.removeRequest(this);
             if (!reversal.hasRequests() && reversal.getState() == Reversal.State.QUEUED) {
                 submitter.cancelReversal(reversal, spend);

@@ -110,7 +110,7 @@ public final class AcceptanceNotes {
         } else {
             Hash subject = networkId.hash(SUBJECT_DOMAIN, tap.paymentId());
             work.accept(new Operation.AddNote(credential.merchant(), subject, NOTE_TEXT), result -> {
-                openRequests.release(credential.merchant());
+                openRequests.free(credential.merchant());
                 callback.accept(result);
             });
         }

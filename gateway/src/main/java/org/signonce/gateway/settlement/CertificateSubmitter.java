@@ -27,7 +27,7 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Submits the certificate outbox to the ledger, oldest entry first, and releases an entry once all its decisions are final. */
+/** Submits the certificate outbox to the ledger, oldest entry first, and acknowledges an entry once all its decisions are final. */
 public final class CertificateSubmitter implements Outbox.Processor {
     private static final Logger LOGGER = LoggerFactory.getLogger(CertificateSubmitter.class);
     private static final Duration RESUBMISSION_DELAY = Duration.ofSeconds(1);
@@ -116,7 +116,7 @@ public final class CertificateSubmitter implements Outbox.Processor {
                 .findFirst();
         if (provisional.isEmpty()) {
             countDecisions(entry.getRoute(), bundle, decisions);
-            outbox.release(entry);
+            outbox.acknowledge(entry);
         } else {
             environment
                     .getMetrics()

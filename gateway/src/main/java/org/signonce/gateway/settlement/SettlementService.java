@@ -158,7 +158,7 @@ public final class SettlementService {
             callback.accept(new CallResult.Failure<>(ErrorCode.OVERLOADED, RefusalCode.OVERLOADED.getDescription()));
         } else {
             query.accept(result -> {
-                openRequests.release(credential.merchant());
+                openRequests.free(credential.merchant());
                 callback.accept(result);
             });
         }
@@ -181,7 +181,7 @@ public final class SettlementService {
                         .map(note -> SignedOperation.sign(networkId, note, 0, reversalKey.get()))
                         .toList(),
                 signed -> ledger.submitOperations(signed, result -> {
-                    openRequests.release(account);
+                    openRequests.free(account);
                     callback.accept(result);
                 }));
     }
@@ -224,7 +224,7 @@ public final class SettlementService {
         work.accept(admittedIndexes.stream().map(requests::get).toList(), served -> {
             for (int position = 0; position < served.size(); position++) {
                 int index = admittedIndexes.get(position);
-                openRequests.release(merchants.apply(requests.get(index)));
+                openRequests.free(merchants.apply(requests.get(index)));
                 outcomes.set(index, served.get(position));
             }
             callback.accept(outcomes);

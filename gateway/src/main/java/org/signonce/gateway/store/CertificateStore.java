@@ -86,7 +86,7 @@ public final class CertificateStore {
         return outbox.getBacklogAgeMillis(getTimeBoundMillis());
     }
 
-    /** Returns a record without certificates, which a peer stores and releases at once. */
+    /** Returns a record without certificates, which a peer stores and acknowledges at once. */
     public OutboxRecord createEmptyRecord() {
         return outbox.createFinishedRecord(getTimeBoundMillis(), new CertificateBundle(List.of()).encode());
     }

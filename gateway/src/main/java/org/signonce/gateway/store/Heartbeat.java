@@ -8,7 +8,7 @@ import org.signonce.protocol.codec.Encodable;
 
 /**
  * Tells a peer that an incarnation runs, and which of its records are finished. A lost, repeated or reordered heartbeat
- * only delays a release.
+ * only delays an acknowledgment.
  *
  * @param isStalled whether the sender cannot process its records, so that the peer should try
  * @param sequenceLimit every record below this sequence is finished unless {@code liveSequences}, which is sorted, lists it

@@ -64,7 +64,7 @@ public final class Outbox {
 
     /** Does the work that records describe. */
     public interface Processor {
-        /** Takes ownership of {@code entry}, which stays in the outbox until {@link Outbox#release}. */
+        /** Takes ownership of {@code entry}, which stays in the outbox until {@link Outbox#acknowledge}. */
         void processEntry(OutboxEntry entry);
 
         /** Returns whether this gateway currently fails where a peer might succeed. */
@@ -167,7 +167,7 @@ public final class Outbox {
         }
     }
 
-    /** Returns a record that a peer stores and releases at once. */
+    /** Returns a record that a peer stores and acknowledges at once. */
     public OutboxRecord createFinishedRecord(long timeBoundMillis, byte[] payload) {
         return new OutboxRecord(incarnation, FINISHED_SEQUENCE, 0, timeBoundMillis, payload);
     }
@@ -180,13 +180,13 @@ public final class Outbox {
         OutboxRecord record = new OutboxRecord(incarnation, nextSequence++, entry.getRoute(), timeBoundMillis, payload);
         OutboxEntry renewed = store.appendOwn(record, false);
         store.awaitDurable(replicator.replicate(record, onReceipt -> onReceipt.accept(false), isDurable -> {
-            store.release(isDurable ? entry : renewed);
+            store.acknowledge(isDurable ? entry : renewed);
             getProcessor().processEntry(isDurable ? renewed : entry);
         }));
     }
 
     /**
-     * Passes the payload of an unreleased entry to {@code callback}, possibly inside this call. If it is damaged, {@code onDamaged} runs
+     * Passes the payload of an unacknowledged entry to {@code callback}, possibly inside this call. If it is damaged, {@code onDamaged} runs
      * instead, and the caller forgets the entry: a peer's copy replaces it.
      */
     public void readPayload(OutboxEntry entry, Consumer<byte[]> callback, Runnable onDamaged) {
@@ -194,8 +194,8 @@ public final class Outbox {
     }
 
     /** Marks the work of {@code entry} as finished, here and on the peers. */
-    public void release(OutboxEntry entry) {
-        store.release(entry);
+    public void acknowledge(OutboxEntry entry) {
+        store.acknowledge(entry);
         reportReceipt(entry, true);
     }
 
@@ -240,15 +240,15 @@ public final class Outbox {
                 : ageMillis;
     }
 
-    /** Lets a gateway of another group release the records of {@link #createFinishedRecord}. */
+    /** Lets a gateway of another group acknowledge the records of {@link #createFinishedRecord}. */
     public void sendHeartbeat(Endpoint gateway) {
         environment
                 .getNetwork()
                 .call(gateway, OutboxReplicator.HEARTBEAT, createHeartbeat(), OutboxReplicator.CALL_TIMEOUT, _ -> {});
     }
 
-    /** Makes the releases so far known to the peers and durable, so that nobody repeats that work after a stop. */
-    public void flushReleases(Runnable onFlushed) {
+    /** Makes the acknowledgments so far known to the peers and durable, so that nobody repeats that work after a stop. */
+    public void flushAcknowledgments(Runnable onFlushed) {
         replicator.sendHeartbeat(createHeartbeat());
         store.writeCheckpoint();
         store.awaitDurable(onFlushed);

@@ -9,7 +9,7 @@ public final class OutboxEntry {
     final long timeBoundMillis;
     final Origin origin;
     byte @Nullable [] cachedPayload;
-    boolean isReleased;
+    boolean isAcknowledged;
     boolean isDamaged;
 
     private final int route;

@@ -11,7 +11,7 @@ import org.signonce.runtime.Environment;
 
 /**
  * Holds the indexed records of other incarnations: those of peers, and this gateway's own from before a restart. It
- * releases a record when its creator reports it finished, and takes it over when the creator is silent or stalled.
+ * acknowledges a record when its creator reports it finished, and takes it over when the creator is silent or stalled.
  */
 final class OutboxReplica {
     /** A stalled peer usually means that the ledger is down, so only this many of its records are tried at once. */
@@ -51,7 +51,7 @@ final class OutboxReplica {
     void holdEntry(OutboxEntry entry) {
         Creator creator = getCreator(entry.id.incarnation());
         if (creator.heartbeat.isFinished(entry.id.sequence())) {
-            store.release(entry);
+            store.acknowledge(entry);
         } else {
             creator.entriesBySequence.put(entry.id.sequence(), entry);
         }
@@ -73,12 +73,12 @@ final class OutboxReplica {
             OutboxEntry entry = entries.next();
             if (heartbeat.isFinished(entry.id.sequence())) {
                 entries.remove();
-                store.release(entry);
+                store.acknowledge(entry);
             }
         }
     }
 
-    /** Passes the entries of silent and stalled creators to the listener, which then owns their release. */
+    /** Passes the entries of silent and stalled creators to the listener, which then owns their acknowledgment. */
     void takeOverEntries() {
         long nowMillis = environment.getMonotonicMillis();
         Iterator<Creator> creators = creatorsByIncarnation.values().iterator();
@@ -103,7 +103,8 @@ final class OutboxReplica {
     }
 
     private void takeOverOldestEntries(Creator creator) {
-        creator.probingEntries.removeIf(entry -> entry.isReleased || creator.heartbeat.isFinished(entry.id.sequence()));
+        creator.probingEntries.removeIf(
+                entry -> entry.isAcknowledged || creator.heartbeat.isFinished(entry.id.sequence()));
         int maxCount = store.hasSpilledRecords() ? MAX_PROBING_ENTRIES_WHILE_SPILLING : MAX_PROBING_ENTRIES;
         while (creator.probingEntries.size() < maxCount && !creator.entriesBySequence.isEmpty()) {
             OutboxEntry entry = creator.entriesBySequence.pollFirstEntry().getValue();

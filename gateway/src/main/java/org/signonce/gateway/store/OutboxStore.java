@@ -27,7 +27,7 @@ import org.signonce.runtime.storage.RepairableLog;
  * <p>Only the oldest unfinished records are <em>indexed</em> in memory. Later ones are <em>spilled</em>: they are only in
  * the log, which is scanned for them as the index empties. So the heap does not depend on the backlog.
  *
- * <p>A release is not logged. A checkpoint names the position of the oldest unfinished record, and recovery treats all
+ * <p>An acknowledgment is not logged. A checkpoint names the position of the oldest unfinished record, and recovery treats all
  * records from there on as unfinished, which is safe because processing a record is idempotent.
  */
 final class OutboxStore {
@@ -125,7 +125,7 @@ final class OutboxStore {
             }
             if (decodeEntry(logged.payload()) instanceof OutboxLogEntry.Addition(OutboxRecord record)) {
                 recordEndPosition = logged.getNextPosition();
-                // The log holds a record twice if it arrived again after its release.
+                // The log holds a record twice if it arrived again after its acknowledgment.
                 if (discardedPositions.contains(logged.position())
                         || isDiscarded.test(record.getId())
                         || contains(record.getId())) {
@@ -166,10 +166,10 @@ final class OutboxStore {
         return entriesByPosition.containsKey(entry.position);
     }
 
-    void release(OutboxEntry entry) {
+    void acknowledge(OutboxEntry entry) {
         entriesByPosition.remove(entry.position);
         entriesById.remove(entry.id, entry);
-        entry.isReleased = true;
+        entry.isAcknowledged = true;
         if (entry.cachedPayload != null) {
             cachedBytes -= entry.cachedPayload.length;
             entry.cachedPayload = null;
@@ -219,7 +219,7 @@ final class OutboxStore {
             if (scanned.entries().isEmpty()) {
                 damageListener.accept(position);
                 entry.isDamaged = true;
-                release(entry);
+                acknowledge(entry);
                 onDamaged.run();
             } else {
                 callback.accept(((OutboxLogEntry.Addition)
@@ -278,7 +278,7 @@ final class OutboxStore {
     /** Logs a checkpoint if the oldest unfinished record has changed, then deletes the records before it. */
     void writeCheckpoint() {
         long position = readPositions.stream().reduce(findUnfinishedPosition(0), Math::min);
-        // A checkpoint could delete a released record that is still being read.
+        // A checkpoint could delete an acknowledged record that is still being read.
         if (position > checkpointPosition && scanCount == 0) {
             checkpointPosition = position;
             log.append(new OutboxLogEntry.Checkpoint(position).encode(), () -> log.deleteBefore(position));

@@ -35,7 +35,7 @@ class AdmissionControlTest {
                     isRefused ? PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED) : PaymentOutcome.ACCEPTED;
             admission.tryAdmit(permit, fixture.getNowMillis());
             admission.recordOutcome(permit, outcome);
-            admission.release(permit, outcome, fixture.getNowMillis());
+            admission.free(permit, outcome, fixture.getNowMillis());
             fixture.runMillis(4);
         }
 
@@ -50,7 +50,7 @@ class AdmissionControlTest {
             fixture.runMillis(20);
             admission.tryAdmit(arrival, fixture.getNowMillis());
             admission.recordOutcome(arrival, PaymentOutcome.ACCEPTED);
-            admission.release(arrival, PaymentOutcome.ACCEPTED, fixture.getNowMillis());
+            admission.free(arrival, PaymentOutcome.ACCEPTED, fixture.getNowMillis());
         }
 
         assertThat(admission.isCongested()).isFalse();

@@ -27,11 +27,11 @@ class ClientLimiterTest {
     }
 
     @Test
-    void refusalsAndReleasesLeaveNothingAcquired() {
+    void refusedAndFreedPermitsLeaveNothingAcquired() {
         List<Permit> permits = acquireAll(fixture.createMerchant(), 1);
         permits.addAll(acquireAll(null, 1));
 
-        permits.forEach(limiter::release);
+        permits.forEach(limiter::free);
 
         assertThat(limiter.getTotalCount()).isZero();
         assertThat(acquireAll(null, 1)).hasSize(400);

@@ -36,7 +36,7 @@ class LoadAdvisorTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 3, 6, 10, 20})
-    void keepsTheLoadNearTheCapacityAndReleasesHoweverLateTheTerminalsFollow(int lag) {
+    void keepsTheLoadNearTheCapacityAndRecoversHoweverLateTheTerminalsFollow(int lag) {
         lagPeriods = lag;
         runPeriods(30, 3 * CAPACITY);
 

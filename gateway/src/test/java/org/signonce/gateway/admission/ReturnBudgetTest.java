@@ -28,7 +28,7 @@ class ReturnBudgetTest {
             Permit permit = fixture.createPermit(merchant, 0, 300);
             admission.tryAdmit(permit, fixture.getNowMillis());
             admission.recordOutcome(permit, PaymentOutcome.ACCEPTED);
-            admission.release(permit, PaymentOutcome.ACCEPTED, fixture.getNowMillis());
+            admission.free(permit, PaymentOutcome.ACCEPTED, fixture.getNowMillis());
             fixture.runMillis(1);
         }
 
@@ -46,7 +46,7 @@ class ReturnBudgetTest {
             PaymentOutcome outcome =
                     count % 4 == 0 ? PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED) : PaymentOutcome.ACCEPTED;
             admission.recordOutcome(permit, outcome);
-            admission.release(permit, outcome, fixture.getNowMillis());
+            admission.free(permit, outcome, fixture.getNowMillis());
             fixture.runMillis(1);
         }
         assertThat(admission.getAdmitPercent()).isBetween(6, 99);

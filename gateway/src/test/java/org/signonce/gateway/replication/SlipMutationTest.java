@@ -119,13 +119,13 @@ class SlipMutationTest {
                         "case RECOVER -> {}"),
                 new Slip(
                         "a promise applies after a release",
-                        "promiseArrivesAfterItsRelease",
+                        "promiseArrivesAfterItsCancellation",
                         REPLICA,
                         "peer.hasPromised = false;",
                         "peer.hasPromised = false; peer.cancellationCount--;"),
                 new Slip(
                         "a stale release applies",
-                        "releaseArrivesAfterANewPromise",
+                        "cancellationArrivesAfterANewPromise",
                         REPLICA,
                         "bindingNumber == sentBindingNumber",
                         "true"),

@@ -1,9 +1,9 @@
 package org.signonce.gateway.replication;
 
 import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.BIND;
+import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.CANCEL_PROMISE;
 import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.FOLLOW;
 import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.RECOVER;
-import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.RELEASE;
 
 import java.util.List;
 import java.util.function.Predicate;
@@ -126,20 +126,20 @@ final class SlipScenarios {
         decideWithThirdAndRecoverFromHolder();
     }
 
-    void promiseArrivesAfterItsRelease() {
+    void promiseArrivesAfterItsCancellation() {
         delayPromise();
         fixture.start(C);
         fixture.run(2_000);
         decideWithThirdAndRecoverFromHolder();
     }
 
-    void releaseArrivesAfterANewPromise() {
+    void cancellationArrivesAfterANewPromise() {
         create(1, HomeFixture.LONG_WINDOW, 0).startAll();
         stopThirdAndAwaitBinding();
-        Predicate<Message> release = fixture.matchCopies(B, A, false, RELEASE);
-        Cancellable delay = fixture.delay(release, 1_800);
+        Predicate<Message> cancellation = fixture.matchCopies(B, A, false, CANCEL_PROMISE);
+        Cancellable delay = fixture.delay(cancellation, 1_800);
         fixture.start(C);
-        fixture.awaitMessage(release);
+        fixture.awaitMessage(cancellation);
         delay.cancel();
         fixture.stop(C);
         fixture.run(2_000);

@@ -92,7 +92,7 @@ class OutboxSpillTest {
                         entry,
                         payload -> {
                             processedNumbers.add(ByteBuffer.wrap(payload).getInt());
-                            outbox.release(entry);
+                            outbox.acknowledge(entry);
                         },
                         () -> {});
             }

@@ -161,7 +161,7 @@ public final class ShardPrimary {
             enqueueWrite(new Write(nextSequence++, part, _ -> {}));
         }
         barriers.add(new Barrier(nextSequence, onReplicated));
-        releaseBarriers();
+        completeBarriers();
     }
 
     /** Sends a commit without records, which carries the floor and tests the backups. */
@@ -213,7 +213,7 @@ public final class ShardPrimary {
         }
     }
 
-    private void releaseBarriers() {
+    private void completeBarriers() {
         while (!barriers.isEmpty()
                 && !replica.isSealed()
                 && (unreplicatedSequences.isEmpty()
@@ -271,7 +271,7 @@ public final class ShardPrimary {
             failedWrites.forEach(this::enqueueWrite);
             failedWrites.clear();
             finishCommit(commit, WriteResult.DURABLE);
-            releaseBarriers();
+            completeBarriers();
         }
     }
 

@@ -461,7 +461,7 @@ public final class RecordTable {
     }
 
     private void removeSegment(LockSegment segment) {
-        segment.getSlots().releaseBlocks();
+        segment.getSlots().freeBlocks();
         segmentsById.remove(getSegmentId(segment));
         sortedSegments.remove(getSegmentId(segment));
     }

@@ -164,7 +164,7 @@ final class SlotArray {
     }
 
     /** Gives all values and pages back to the pool. The array must not be used afterwards. */
-    void releaseBlocks() {
+    void freeBlocks() {
         pool.deferFrees(() -> {
             for (int slot = 0; slot < slotLimit && liveBytes > 0; slot++) {
                 pool.freeBlock(getBlock(slot), getValueLength(slot));

@@ -13,7 +13,7 @@ class ProgressTableTest {
     private static final int KEY_COUNT = 12;
 
     @Test
-    void claimsForARangeOnlyWhatHoldsForEachOfItsKeys() {
+    void reportsForARangeOnlyWhatHoldsForEachOfItsKeys() {
         RandomGenerator random = new SplittableRandom(1);
         ProgressTable table = new ProgressTable();
         long[] expectedHeights = new long[KEY_COUNT];

@@ -18,35 +18,35 @@ class PageRepairTest {
     private static final LockKey LOCK = new LockKey(1, 2, 3);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final LoggedTable earlierRelease = new LoggedTable(random);
+    private final LoggedTable earlierVersion = new LoggedTable(random);
     private final LoggedTable node = new LoggedTable(random);
 
     @Test
     void coversGapsAndRecordsBelowTheHighestInterval() {
-        addRecord(earlierRelease, 10, 20);
-        addInterval(earlierRelease, 30, 40);
-        addRecord(earlierRelease, 50, 60);
-        addInterval(earlierRelease, 600, 1_000);
-        RecordedRange highestRecord = addRecord(earlierRelease, 1_010, 1_020);
+        addRecord(earlierVersion, 10, 20);
+        addInterval(earlierVersion, 30, 40);
+        addRecord(earlierVersion, 50, 60);
+        addInterval(earlierVersion, 600, 1_000);
+        RecordedRange highestRecord = addRecord(earlierVersion, 1_010, 1_020);
 
-        node.write(decodeAsEarlierRelease(readPage(earlierRelease)));
+        node.write(decodeAsEarlierVersion(readPage(earlierVersion)));
 
         assertThat(listRanges()).containsExactly(new RecordedRange(0, 1_000, null), highestRecord);
     }
 
     @Test
     void keepsALockWithoutIntervals() {
-        RecordedRange onlyRecord = addRecord(earlierRelease, 10, 20);
+        RecordedRange onlyRecord = addRecord(earlierVersion, 10, 20);
 
-        node.write(decodeAsEarlierRelease(readPage(earlierRelease)));
+        node.write(decodeAsEarlierVersion(readPage(earlierVersion)));
 
         assertThat(listRanges()).containsExactly(onlyRecord);
     }
 
     @Test
     void keepsLaterGapsAcrossCheckpointsAndRestarts() {
-        addInterval(earlierRelease, 600, 1_000);
-        node.write(decodeAsEarlierRelease(readPage(earlierRelease)));
+        addInterval(earlierVersion, 600, 1_000);
+        node.write(decodeAsEarlierVersion(readPage(earlierVersion)));
         RecordedRange laterRecord = addRecord(node, 1_010, 1_020);
         addInterval(node, 2_000, 3_000);
 
@@ -61,11 +61,11 @@ class PageRepairTest {
     void detectsADamagedCopyWhoseTotalsEqualThoseOfItsSource() {
         addInterval(node, 0, 400);
         addRecord(node, 990, 1_000);
-        addInterval(earlierRelease, 590, 1_000);
+        addInterval(earlierVersion, 590, 1_000);
 
-        assertThat(earlierRelease.getTable().summarize(KeyRange.ALL, 0))
+        assertThat(earlierVersion.getTable().summarize(KeyRange.ALL, 0))
                 .isEqualTo(node.getTable().summarize(KeyRange.ALL, 0));
-        assertThat(earlierRelease.getTable().containsPage(readPage(node))).isFalse();
+        assertThat(earlierVersion.getTable().containsPage(readPage(node))).isFalse();
     }
 
     private RecordedRange addRecord(LoggedTable target, long start, long end) {
@@ -93,7 +93,7 @@ class PageRepairTest {
                 .locks();
     }
 
-    private static LogEntry decodeAsEarlierRelease(LogEntry.Page page) {
+    private static LogEntry decodeAsEarlierVersion(LogEntry.Page page) {
         byte[] bytes = new ByteWriter().writeByte(1).writeByte(2).write(page).toByteArray();
         return new ByteReader(NETWORK_ID, bytes).readFully(LogEntry::readTagged);
     }

@@ -36,7 +36,7 @@ class SlotArrayTest {
                         arrays.get(random.nextInt(arrays.size())), new LockKey(7, 1, random.nextInt(keyCount)), random);
             }
             arrays.forEach(SlotArrayTest::assertMatchesModel);
-            arrays.set(random.nextInt(arrays.size()), createArray()).slots().releaseBlocks();
+            arrays.set(random.nextInt(arrays.size()), createArray()).slots().freeBlocks();
         }
     }
 

@@ -119,7 +119,7 @@ public final class MirroredLog {
 
         log.awaitDurable(() -> {
             maybeSendRecords();
-            releaseWaiters();
+            completeWaiters();
         });
         return position;
     }
@@ -171,7 +171,7 @@ public final class MirroredLog {
         return tail.recordPosition();
     }
 
-    private void releaseWaiters() {
+    private void completeWaiters() {
         store.getUnmirroredRecords().headMap(getCommittedPosition()).clear();
         while (!waiters.isEmpty() && waiters.peek().position() <= getCommittedPosition()) {
             waiters.remove().onCommitted().run();
@@ -337,7 +337,7 @@ public final class MirroredLog {
         mirroredPosition = position;
         isSenderIdle = true;
         maybeSendRecords();
-        releaseWaiters();
+        completeWaiters();
     }
 
     private void maybeSendRecords() {

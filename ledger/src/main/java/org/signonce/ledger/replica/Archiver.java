@@ -263,7 +263,7 @@ final class Archiver {
     }
 
     private void placeFile(Placement placement, Consumer<CallResult<?>> callback) {
-        store.submit(queue, _ -> tryReleaseSource(placement), result -> {
+        store.submit(queue, _ -> tryFreeSource(placement), result -> {
             if (result instanceof CallResult.Success<Boolean>(Boolean isPlaced) && !isPlaced) {
                 copyPieces(placement, placement.file().start(), callback);
             } else {
@@ -296,7 +296,7 @@ final class Archiver {
             if (isWhole) {
                 placement.target().rename(fileName, file.getName());
             }
-            if (!tryReleaseSource(placement)) {
+            if (!tryFreeSource(placement)) {
                 throw new IOException(file.getName() + " is damaged right after it was written");
             }
         }
@@ -304,7 +304,7 @@ final class Archiver {
     }
 
     /** Returns false, and deletes nothing, unless the target holds an intact copy. */
-    private boolean tryReleaseSource(Placement placement) throws IOException {
+    private boolean tryFreeSource(Placement placement) throws IOException {
         if (placement.file().verify(placement.target()) < placement.end()) {
             return false;
         }

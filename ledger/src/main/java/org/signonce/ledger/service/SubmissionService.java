@@ -61,14 +61,14 @@ public final class SubmissionService {
     /**
      * @param isFromAcquirer whether the caller authenticated as an organization that runs gateways
      * @param orderedBytes what the submission has reserved in the {@link VerificationLane}
-     * @param release frees the submission's share of the backlog
+     * @param freeBacklog frees the submission's share of the backlog
      */
     private record Submission(
             boolean isFromAcquirer,
             byte[] bytes,
             int orderedBytes,
             Responder<Receipt> responder,
-            Runnable release,
+            Runnable freeBacklog,
             long arrivalNanos) {}
 
     /** What the event loop has to do for a verified submission. The {@code runner} calls back once it has applied it. */
@@ -227,10 +227,10 @@ public final class SubmissionService {
         int orderedBytes = isOrdered && !isFromAcquirer ? bytes.length : 0;
         boolean isBundle = method.equals(LedgerMethods.SUBMIT_CERTIFICATES);
         SubmissionQueue.Kind orderedKind = isBundle ? SubmissionQueue.Kind.CERTIFICATES : SubmissionQueue.Kind.OTHER;
-        Runnable release = queue.tryReserve(
+        Runnable freeBacklog = queue.tryReserve(
                 caller.connectionId(), bytes.length, isOrdered ? orderedKind : SubmissionQueue.Kind.UNORDERED);
-        if (release == null) {
-            lane.releaseOrdered(orderedBytes);
+        if (freeBacklog == null) {
+            lane.freeOrdered(orderedBytes);
             overloadCounter.increment();
             responder.fail(ErrorCode.OVERLOADED, "backlog_bytes=" + queue.getBacklogBytes());
             return;
@@ -243,7 +243,7 @@ public final class SubmissionService {
                 orderedBytes,
                 responder,
                 () -> {
-                    release.run();
+                    freeBacklog.run();
                     onAnswered.run();
                 },
                 environment.getMonotonicNanos());
@@ -279,7 +279,7 @@ public final class SubmissionService {
             Runnable onVerified) {
         environment.offload(verification, actions -> {
             onVerified.run();
-            submissions.forEach(submission -> lane.releaseOrdered(submission.orderedBytes()));
+            submissions.forEach(submission -> lane.freeOrdered(submission.orderedBytes()));
             queueActions(actions, slot);
         });
     }
@@ -368,7 +368,7 @@ public final class SubmissionService {
 
     private static Action createRejectAction(Submission submission, DecodeException exception) {
         return new Action(null, (_, onApplied) -> {
-            submission.release().run();
+            submission.freeBacklog().run();
             submission.responder().fail(ErrorCode.MALFORMED, String.valueOf(exception.getMessage()));
             onApplied.run();
         });
@@ -395,7 +395,7 @@ public final class SubmissionService {
                     settlementFeed.addCertificates(verified.certificates(), applied);
                 }
                 case CallResult.Failure<List<Decision>> failure -> {
-                    submission.release().run();
+                    submission.freeBacklog().run();
                     submission.responder().fail(failure.code(), failure.message());
                 }
             }
@@ -477,7 +477,7 @@ public final class SubmissionService {
 
     private void sendReceipt(Submission submission, Hash submissionHash, List<Decision> decisions) {
         partition.getLog().awaitCommitted(() -> {
-            submission.release().run();
+            submission.freeBacklog().run();
             receiptLatency.recordNanos(environment.getMonotonicNanos() - submission.arrivalNanos());
             submission
                     .responder()

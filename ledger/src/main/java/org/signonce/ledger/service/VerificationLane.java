@@ -16,14 +16,14 @@ final class VerificationLane {
     private int orderedBytes;
     private boolean isRunning;
 
-    /** Returns whether a submission of {@code sizeBytes} may take its position now. If so, call {@link #releaseOrdered} once it is verified. */
+    /** Returns whether a submission of {@code sizeBytes} may take its position now. If so, call {@link #freeOrdered} once it is verified. */
     boolean tryReserveOrdered(int sizeBytes) {
         boolean fits = sizeBytes <= MAX_ORDERED_BYTES - orderedBytes;
         orderedBytes += fits ? sizeBytes : 0;
         return fits;
     }
 
-    void releaseOrdered(int sizeBytes) {
+    void freeOrdered(int sizeBytes) {
         orderedBytes -= sizeBytes;
     }
 

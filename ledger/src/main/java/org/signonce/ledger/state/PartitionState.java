@@ -510,7 +510,7 @@ public final class PartitionState {
     private void finishBatch() {
         getClosedBatch().finish();
         data.certifiedLocks().finishBatch(getClosedHeight());
-        data.accounts().releaseReserves(getClosedHeight());
+        data.accounts().freeReserves(getClosedHeight());
         data.acquirers().removePendingKeys(getClosedHeight());
         if (getClosedHeight() == data.rules().getFirstHeight(2)) {
             data.bonds().attributeEarlierPostings();

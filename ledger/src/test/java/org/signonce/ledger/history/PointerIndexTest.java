@@ -100,16 +100,16 @@ class PointerIndexTest {
     }
 
     @Test
-    void indexOfAnEarlierReleaseIsBuiltAgain() throws IOException {
-        RocksKeys released = RocksKeys.open(directory.toString(), /* discardsContent= */ false);
-        released.addAll(
+    void indexOfAnEarlierVersionIsBuiltAgain() throws IOException {
+        RocksKeys oldKeys = RocksKeys.open(directory.toString(), /* discardsContent= */ false);
+        oldKeys.addAll(
                 List.of(),
                 ByteBuffer.allocate(17)
                         .put((byte) 1)
                         .putLong(LINEAGE)
                         .putLong(KEY_BYTES)
                         .array());
-        released.close();
+        oldKeys.close();
 
         try (PointerIndex index = openIndex(directory.toString(), LINEAGE)) {
             assertThat(index.getKeyBytes(LINEAGE)).isZero();

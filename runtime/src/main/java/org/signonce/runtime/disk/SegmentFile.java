@@ -81,7 +81,7 @@ final class SegmentFile implements DiskFile {
         try {
             operation.run(opened);
         } finally {
-            releaseFile();
+            closeFile();
         }
     }
 
@@ -99,7 +99,7 @@ final class SegmentFile implements DiskFile {
         return file;
     }
 
-    private synchronized void releaseFile() throws IOException {
+    private synchronized void closeFile() throws IOException {
         operationCount--;
         closeIfIdle();
     }

@@ -27,7 +27,7 @@ final class SegmentedLog implements RepairableLog {
     private final SegmentSet segments;
     private final IoQueue writeQueue;
     private final IoQueue readQueue;
-    private final Runnable releaseName;
+    private final Runnable freeName;
     private final Histogram commitSeconds;
     private final Counter writtenBytes;
     private final Deque<byte[]> queuedPayloads = new ArrayDeque<>();
@@ -39,13 +39,12 @@ final class SegmentedLog implements RepairableLog {
     private boolean isCommitting;
     private boolean isClosed;
 
-    SegmentedLog(
-            Environment environment, Storage storage, SegmentSet segments, long endPosition, Runnable releaseName) {
+    SegmentedLog(Environment environment, Storage storage, SegmentSet segments, long endPosition, Runnable freeName) {
         this.environment = environment;
         this.segments = segments;
         this.writeQueue = storage.createIoQueue();
         this.readQueue = storage.createIoQueue();
-        this.releaseName = releaseName;
+        this.freeName = freeName;
         this.startPosition = segments.getSegmentStart(0);
         this.endPosition = endPosition;
         this.durablePosition = endPosition;
@@ -317,7 +316,7 @@ final class SegmentedLog implements RepairableLog {
     public void close(Runnable onClosed) {
         isClosed = true;
         awaitDurable(() -> runAfterReads(segments::close, () -> {
-            releaseName.run();
+            freeName.run();
             onClosed.run();
         }));
     }

@@ -343,7 +343,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
         var runningCount = new AtomicInteger(stops.size());
         stops.forEach(stop -> stop.addListener(_ -> {
             if (runningCount.decrementAndGet() == 0) {
-                stopInboundThreads(() -> releaseResources(isHalt));
+                stopInboundThreads(() -> freeResources(isHalt));
             }
         }));
         pendingAborts.forEach(Runnable::run);
@@ -356,7 +356,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
                         ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).addListener(_ -> onStopped.run()));
     }
 
-    private void releaseResources(boolean isHalt) {
+    private void freeResources(boolean isHalt) {
         workers.shutdown();
         // The directory stays locked until no write is in progress.
         diskThreads.close();

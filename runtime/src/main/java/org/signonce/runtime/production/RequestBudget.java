@@ -81,7 +81,7 @@ final class RequestBudget {
             return true;
         }
 
-        void release(long bodyBytes) {
+        void free(long bodyBytes) {
             synchronized (RequestBudget.this) {
                 if (!isClosed) {
                     addBytes(-bodyBytes - REQUEST_OVERHEAD_BYTES);

@@ -125,7 +125,7 @@ final class ServerConnection extends FramedConnection {
             @Override
             public void send(CallResult<byte[]> reply) {
                 runOnChannelThread(() -> {
-                    current.account().release(header.bodyBytes());
+                    current.account().free(header.bodyBytes());
                     writeReply(header.callId(), reply);
                 });
             }

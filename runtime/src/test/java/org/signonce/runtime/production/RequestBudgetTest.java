@@ -24,7 +24,7 @@ class RequestBudgetTest {
         RequestBudget.Account account = budget.openAccount(false, () -> {});
         reserveAll(account);
         account.close();
-        account.release(0);
+        account.free(0);
         assertThat(reserveAll(budget.openAccount(false, () -> {}))).isEqualTo(10);
     }
 

@@ -53,8 +53,8 @@ class StoredDataTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
-    void opensTheDataOfEachRelease(int release) throws IOException {
-        checkArchive(Path.of("src/test/resources/stored-data-%d.zip".formatted(release)));
+    void opensTheDataOfEachVersion(int version) throws IOException {
+        checkArchive(Path.of("src/test/resources/stored-data-%d.zip".formatted(version)));
     }
 
     @Test

@@ -47,7 +47,7 @@ import org.signonce.simulator.network.BlockingLedger;
  * ledger lacks, and has voided a spend that is not returned.
  */
 class StoredGatewayWorkTest {
-    private static final Path RELEASE_4_ARCHIVE = Path.of("src/test/resources/stored-gateway-work-4.zip");
+    private static final Path VERSION_4_ARCHIVE = Path.of("src/test/resources/stored-gateway-work-4.zip");
     private static final long LOCK_AMOUNT = 50_000;
     private static final long PRICE = 100;
     private static final long VOIDED_PRICE = 7;
@@ -62,8 +62,8 @@ class StoredGatewayWorkTest {
             List<String> voidedPayments) {}
 
     @Test
-    void opensTheDataOfRelease4() throws IOException {
-        checkArchive(RELEASE_4_ARCHIVE);
+    void opensTheDataOfVersion4() throws IOException {
+        checkArchive(VERSION_4_ARCHIVE);
     }
 
     /**
@@ -74,7 +74,7 @@ class StoredGatewayWorkTest {
     @ValueSource(ints = {1, 3})
     void groupsAcceptOneSpendOfAnIdBeforeTheLastGatewayIsUpgraded(int oldCount) throws IOException {
         var network = new StoredNetwork(2);
-        Facts facts = loadArchive(network, RELEASE_4_ARCHIVE);
+        Facts facts = loadArchive(network, VERSION_4_ARCHIVE);
         List<Endpoint> gateways = listGateways(network);
         network.testbed.environmentDecorator = (endpoint, environment) -> gateways.contains(endpoint)
                         && gateways.indexOf(endpoint) % 3 < oldCount
@@ -101,10 +101,10 @@ class StoredGatewayWorkTest {
     }
 
     @Test
-    void gatewayOfRelease4LearnsOfAnotherSpendFromAnUpgradedGroup() throws IOException {
+    void gatewayOfVersion4LearnsOfAnotherSpendFromAnUpgradedGroup() throws IOException {
         var network = new StoredNetwork(2);
         Payment payment = network.parsePayment(
-                loadArchive(network, RELEASE_4_ARCHIVE).settledPayments().getFirst());
+                loadArchive(network, VERSION_4_ARCHIVE).settledPayments().getFirst());
         network.servers.start();
         var fingerprints =
                 new Fingerprints(network.testbed.acquirerSecrets.deriveFingerprintSeed(network.testbed.networkId));

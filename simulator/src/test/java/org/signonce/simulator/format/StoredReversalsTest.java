@@ -60,8 +60,8 @@ class StoredReversalsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4})
-    void opensTheDataOfEachRelease(int release) throws IOException {
-        checkArchive(Path.of("src/test/resources/stored-reversals-%d.zip".formatted(release)));
+    void opensTheDataOfEachVersion(int version) throws IOException {
+        checkArchive(Path.of("src/test/resources/stored-reversals-%d.zip".formatted(version)));
     }
 
     @Test

@@ -114,7 +114,7 @@ class ReversalMarkTest extends OperatorFixture {
     }
 
     @Test
-    void keepsTheSeparateMarkThatAnEarlierReleaseStored() {
+    void keepsTheSeparateMarkThatAnEarlierVersionStored() {
         List<Payment> batch = LongStream.range(0, 40)
                 .mapToObj(index -> payments.createPayment(lock, index, 1))
                 .toList();

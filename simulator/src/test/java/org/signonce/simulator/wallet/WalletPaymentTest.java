@@ -98,15 +98,15 @@ class WalletPaymentTest {
     @Test
     void powerLossAtAnyInstantNeverMakesTheWalletSignARangeTwice() {
         Shop.Device device = shop.createWallet(WalletConfig.DEFAULT).fundLocks(50, 10_000);
-        List<Payment> released = new ArrayList<>();
+        List<Payment> returnedPayments = new ArrayList<>();
         for (int round = 0; round < 300; round++) {
-            var _ = device.wallet.pay(shop.beginTap(7).getInvoice()).thenAccept(released::add);
+            var _ = device.wallet.pay(shop.beginTap(7).getInvoice()).thenAccept(returnedPayments::add);
             shop.simulation.runFor(Duration.ofNanos(shop.testbed.random.nextLong(4_000_000)));
             device.restartAfterPowerLoss();
         }
 
-        assertThat(released).hasSizeBetween(20, 280);
-        assertNoConflicts(released);
+        assertThat(returnedPayments).hasSizeBetween(20, 280);
+        assertNoConflicts(returnedPayments);
     }
 
     @Test

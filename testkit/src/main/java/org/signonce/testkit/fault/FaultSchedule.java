@@ -178,7 +178,7 @@ public final class FaultSchedule implements AutoCloseable {
         double startSeconds = getElapsedSeconds();
         targets.markFaulty(fault.nodes());
         List<NodeSpec> hitNodes = remoteFaults.runFault(fault.action(), fault.nodes());
-        targets.releaseNodes(fault.nodes());
+        targets.freeNodes(fault.nodes());
         if (!hitNodes.isEmpty()) {
             recordEvent(fault.action(), hitNodes.stream().map(NodeSpec::name).toList(), startSeconds);
         }
@@ -236,7 +236,7 @@ public final class FaultSchedule implements AutoCloseable {
             context.getCounters().increment("failed_reconfigurations");
             context.getProgress().accept("%s of %s failed: %s".formatted(action.type(), organization, e.getMessage()));
         } finally {
-            targets.releaseOperator(operator);
+            targets.freeOperator(operator);
         }
     }
 
@@ -246,7 +246,7 @@ public final class FaultSchedule implements AutoCloseable {
         if (nodes.getFirst().role() == Role.GUARANTOR && action.node() == null && action.site() == null) {
             shardChanges.waitUntilRepaired(nodes.getFirst().group());
         }
-        targets.releaseNodes(nodes);
+        targets.freeNodes(nodes);
         recordEvent(action, nodes.stream().map(NodeSpec::name).toList(), startSeconds);
     }
 

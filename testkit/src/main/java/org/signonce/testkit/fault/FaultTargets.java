@@ -98,7 +98,7 @@ final class FaultTargets {
         return (isUnreliable || canFail(node)) && faultyNodes.add(node);
     }
 
-    synchronized void releaseNodes(List<NodeSpec> nodes) {
+    synchronized void freeNodes(List<NodeSpec> nodes) {
         nodes.forEach(faultyNodes::remove);
     }
 
@@ -120,7 +120,7 @@ final class FaultTargets {
         return Optional.of(operator);
     }
 
-    synchronized void releaseOperator(int operator) {
+    synchronized void freeOperator(int operator) {
         reconfiguringOperators.remove(operator);
     }
 

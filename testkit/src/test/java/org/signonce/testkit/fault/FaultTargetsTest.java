@@ -35,11 +35,11 @@ class FaultTargetsTest {
     }
 
     @Test
-    void allowsOneFaultInEachGatewayGroupUntilItIsReleased() {
+    void allowsOneFaultInEachGatewayGroupUntilItsNodesAreFreed() {
         FaultTargets targets = createTargets(Topology.builder().gatewayGroups(2).build(), Set.of());
 
         List<NodeSpec> gateways = acquireAllNodes(targets, Role.GATEWAY);
-        targets.releaseNodes(List.of(gateways.getFirst()));
+        targets.freeNodes(List.of(gateways.getFirst()));
 
         assertThat(gateways).extracting(NodeSpec::group).containsExactlyInAnyOrder(0, 1);
         assertThat(acquireAllNodes(targets, Role.GATEWAY))

@@ -42,8 +42,8 @@ class StoredShardMapTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
-    void opensTheDataOfEachRelease(int release) throws Exception {
-        checkArchive(Path.of("src/test/resources/stored-shard-map-%d.zip".formatted(release)));
+    void opensTheDataOfEachVersion(int version) throws Exception {
+        checkArchive(Path.of("src/test/resources/stored-shard-map-%d.zip".formatted(version)));
     }
 
     @Test

@@ -134,8 +134,8 @@ public final class Accounts {
     }
 
     /** Requires that all credits of batch {@code height} have arrived. */
-    public void releaseReserves(long height) {
-        reserves.releaseAmounts(
+    public void freeReserves(long height) {
+        reserves.freeAmounts(
                 height, row -> batch.getReleaseHeight(getKey(row), height) > height, row -> payDebts(getKey(row)));
     }
 

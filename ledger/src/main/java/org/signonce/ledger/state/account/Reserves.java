@@ -66,10 +66,10 @@ public final class Reserves {
     }
 
     /**
-     * Releases the reserves of batch {@code height}, and passes each affected row to {@code onReleased}. The reserve of a row
+     * Frees the reserves of batch {@code height}, and passes each affected row to {@code onReleased}. The reserve of a row
      * that matches {@code isExtended} moves to the next batch instead.
      */
-    void releaseAmounts(long height, IntPredicate isExtended, IntConsumer onReleased) {
+    void freeAmounts(long height, IntPredicate isExtended, IntConsumer onFreed) {
         releaseHeightsByHoldId.values().removeIf(releaseHeight -> releaseHeight == height);
         Int2LongLinkedOpenHashMap amounts = amountsByReleaseHeight.remove(height);
         if (amounts != null) {
@@ -78,7 +78,7 @@ public final class Reserves {
                 if (isExtended.test(entry.getIntKey())) {
                     add(entry.getIntKey(), entry.getLongValue(), height + 1);
                 } else {
-                    onReleased.accept(entry.getIntKey());
+                    onFreed.accept(entry.getIntKey());
                 }
             });
         }

@@ -108,7 +108,7 @@ public final class Bonds {
         bondsByOperator.values().forEach(bond -> bond.shares.attributeEarlierPostings(bond.amount));
     }
 
-    public void release(Hash operationId, PublicKey operator) {
+    public void returnToPayers(Hash operationId, PublicKey operator) {
         Bond bond = getOrCreateBond(operator);
         // Under rules version 1 no payer is known, so all of it goes to the operator.
         for (BondDetails.Payer payer : bond.shares.getReturns(operator, bond.amount)) {
@@ -189,11 +189,11 @@ public final class Bonds {
         });
     }
 
-    public void restore(ByteReader reader, boolean isFirstRelease) {
+    public void restore(ByteReader reader, boolean isFirstVersion) {
         SnapshotParts.readEach(reader, () -> {
             Credit credit = Credit.readFrom(reader);
             Credit.RankedClaim ranked =
-                    isFirstRelease ? ((Credit.Claim) credit).toRanked() : (Credit.RankedClaim) credit;
+                    isFirstVersion ? ((Credit.Claim) credit).toRanked() : (Credit.RankedClaim) credit;
             claimsBySpendId.put(ranked.claim().spendId(), ranked);
         });
         SnapshotParts.readEach(reader, () -> {
@@ -202,7 +202,7 @@ public final class Bonds {
             bond.paidAmount = reader.readVarint();
             bond.windowStartMillis = reader.readVarint();
             bond.claimIds.addAll(SnapshotParts.readAll(reader, Hash::readFrom));
-            if (isFirstRelease) {
+            if (isFirstVersion) {
                 // Version 1 never releases a bond that has paid a claim, so this was posted since the last release.
                 bond.shares.addUnattributed(Accounts.addSaturated(bond.amount, bond.paidAmount));
             } else {

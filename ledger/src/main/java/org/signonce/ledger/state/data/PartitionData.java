@@ -148,7 +148,7 @@ public record PartitionData(
         accountHistory.restore(reader);
         locks.restore(reader);
         reclaims.restore(reader);
-        bonds.restore(reader, /* isFirstRelease= */ rulesVersion == 1);
+        bonds.restore(reader, /* isFirstVersion= */ rulesVersion == 1);
         evidenceFeed.restore(reader, rulesVersion);
         if (rulesVersion >= 3) {
             certifiedLocks.restore(reader);

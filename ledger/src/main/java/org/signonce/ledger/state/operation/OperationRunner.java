@@ -124,7 +124,8 @@ public final class OperationRunner {
             case Operation.ReleaseBond(PublicKey operator)
             when batch.isVersion3() && signer.equals(operator) ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> releaseBond(signed, operator));
-            case Operation.ReleaseBond release -> runAsIssuer(signed, () -> releaseBond(signed, release.operator()));
+            case Operation.ReleaseBond bondRelease ->
+                runAsIssuer(signed, () -> releaseBond(signed, bondRelease.operator()));
             case Operation.RegisterOperator registration ->
                 runAsIssuer(signed, () -> registerOperator(signed, registration.operator()));
             case Operation.RegisterCommittee registration ->
@@ -332,7 +333,7 @@ public final class OperationRunner {
         if (isFrozen || batch.getHeight() < registry.getLiabilityEndHeight(operator)) {
             return Outcome.BOND_FROZEN;
         }
-        bonds.release(signed.id(), operator);
+        bonds.returnToPayers(signed.id(), operator);
         return Outcome.APPLIED;
     }
 

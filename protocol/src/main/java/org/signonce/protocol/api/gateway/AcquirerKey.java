@@ -76,11 +76,11 @@ public record AcquirerKey(String name, Set<Scope> scopes, Hash token) {
 
     /** Returns the text form, which contains the secret token. */
     public String toApiKey() {
-        return formatClaims() + "_" + token;
+        return formatNameAndScopes() + "_" + token;
     }
 
     /** Returns the part of the text form that the token authenticates. */
-    String formatClaims() {
+    String formatNameAndScopes() {
         return TEXT_PREFIX + name + "_" + scopes.stream().map(Scope::toString).collect(Collectors.joining("."));
     }
 

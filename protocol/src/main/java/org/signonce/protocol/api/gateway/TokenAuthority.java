@@ -98,14 +98,14 @@ public final class TokenAuthority {
     }
 
     public AcquirerKey issueAcquirerKey(String name, Set<AcquirerKey.Scope> scopes) {
-        String claims = new AcquirerKey(name, scopes, Hash.ZERO).formatClaims();
-        return new AcquirerKey(name, scopes, Hash.fromBytes(deriveSecret(ACQUIRER_KEY_LABEL, claims), 0));
+        String nameAndScopes = new AcquirerKey(name, scopes, Hash.ZERO).formatNameAndScopes();
+        return new AcquirerKey(name, scopes, Hash.fromBytes(deriveSecret(ACQUIRER_KEY_LABEL, nameAndScopes), 0));
     }
 
     /** Compares the token in constant time. */
     public boolean verifyAcquirerKey(AcquirerKey key) {
         return MessageDigest.isEqual(
-                        deriveSecret(ACQUIRER_KEY_LABEL, key.formatClaims()),
+                        deriveSecret(ACQUIRER_KEY_LABEL, key.formatNameAndScopes()),
                         key.token().encode())
                 && !revokedAcquirerKeyNames.contains(key.name());
     }

@@ -16,13 +16,13 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.crypto.PublicKey;
 
 /** A release from which a network upgrades, built from the git history. Test JVMs share one build under {@code target}. */
-record Release(String version, String commit) {
-    static final Release PREVIOUS = new Release("0.4.0", "b9ad34b8");
+record PublishedVersion(String version, String commit) {
+    static final PublishedVersion PREVIOUS = new PublishedVersion("0.4.0", "b9ad34b8");
 
     private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
 
     /** Builds the launcher's libraries and the TypeScript SDK, unless an earlier test has. */
-    Release build() throws Exception {
+    PublishedVersion build() throws Exception {
         Path directory = directory();
         Path stampFile = directory.resolve("built");
         try (FileChannel channel = FileChannel.open(Path.of(directory + ".lock"), CREATE, WRITE);

@@ -11,23 +11,23 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cluster.local.JvmOptions;
 
 /** The clients of the previous release pay through a new cluster, and the new clients open what they stored. */
-class ReleasedClientsTest {
+class PreviousVersionClientsTest {
     @RegisterExtension
     static final ClusterExtension CLUSTER =
             new ClusterExtension(ClusterExtension.createSmallTopology().build());
 
-    private static Release release;
+    private static PublishedVersion oldVersion;
 
     @BeforeAll
-    static void buildRelease() throws Exception {
-        release = Release.PREVIOUS.build();
+    static void buildPreviousVersion() throws Exception {
+        oldVersion = PublishedVersion.PREVIOUS.build();
     }
 
     @Test
     void commandLineWalletPaysAndItsDirectoryOpensWhole() throws Exception {
         Path directory = CLUSTER.createDirectory("user");
         Path wallet = directory.resolve("wallet");
-        release.runCommand(
+        oldVersion.runCommand(
                 directory,
                 "wallet",
                 "create",
@@ -35,9 +35,9 @@ class ReleasedClientsTest {
                 wallet,
                 "--cluster",
                 CLUSTER.getDeployment().directory());
-        release.runCommand(directory, "wallet", "fund", "-w", wallet, "--issue", "--amount", 1_000);
+        oldVersion.runCommand(directory, "wallet", "fund", "-w", wallet, "--issue", "--amount", 1_000);
 
-        assertThat(release.runCommand(
+        assertThat(oldVersion.runCommand(
                         directory, "wallet", "pay", "-w", wallet, "--amount", 280, "--timeout-ms", 20_000))
                 .contains("Accepted 280", "720 left");
         assertThat(CommandResult.runCommand("wallet", "pay", "-w", wallet, "--amount", 100, "--timeout-ms", 20_000)
@@ -48,8 +48,8 @@ class ReleasedClientsTest {
 
     @Test
     void javaProgramPaysAndReversesWithEitherSdkOnTheSameDirectories() throws Exception {
-        try (var program = new TapProgramRunner(release, CLUSTER.getDeployment(), CLUSTER.createDirectory("user"))) {
-            for (String classPath : new String[] {release.getClassPath(), JvmOptions.getClassPath()}) {
+        try (var program = new TapProgramRunner(oldVersion, CLUSTER.getDeployment(), CLUSTER.createDirectory("user"))) {
+            for (String classPath : new String[] {oldVersion.getClassPath(), JvmOptions.getClassPath()}) {
                 program.start(classPath);
                 program.waitForMoreTaps(30);
                 program.stop();
@@ -64,7 +64,7 @@ class ReleasedClientsTest {
         Path directory = CLUSTER.createDirectory("user");
         Path apiKeyFile = directory.resolve("merchant.key");
         CLUSTER.runCommand("merchant", "api-key", "--write", apiKeyFile).requireSuccess();
-        Path script = release.directory().resolve("sdk/typescript/target/test/system/cluster.js");
+        Path script = oldVersion.directory().resolve("sdk/typescript/target/test/system/cluster.js");
         assertThat(script).matches(Files::exists);
 
         assertThat(runProcess(

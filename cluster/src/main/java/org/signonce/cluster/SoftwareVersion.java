@@ -7,14 +7,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 
 /** The version of this release, which the build copies from {@code pom.xml}. */
-public final class ReleaseVersion {
+public final class SoftwareVersion {
     public static final String CURRENT = readVersion();
 
-    private ReleaseVersion() {}
+    private SoftwareVersion() {}
 
     private static String readVersion() {
         try (InputStream resource = Objects.requireNonNull(
-                ReleaseVersion.class.getResourceAsStream("version.txt"), "version.txt is not on the class path")) {
+                SoftwareVersion.class.getResourceAsStream("version.txt"), "version.txt is not on the class path")) {
             return new String(resource.readAllBytes(), StandardCharsets.UTF_8).strip();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

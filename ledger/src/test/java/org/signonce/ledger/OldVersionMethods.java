@@ -8,17 +8,17 @@ import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Network;
 
 /** Makes a node look to its peers and clients as if it lacked the rules from version 3 on. */
-final class ReleasedMethods {
+final class OldVersionMethods {
     private static final Set<Integer> ADDED_METHOD_IDS = Set.of(333, 334, 346, 347, 365, 388, 387);
 
-    private ReleasedMethods() {}
+    private OldVersionMethods() {}
 
     /** Returns an environment whose network ignores the registration of every method of those rules. */
     static Environment restrictEnvironment(Environment environment) {
         Network network = createProxy(
                 Network.class,
                 (_, method, arguments) ->
-                        method.getName().equals("register") && !isReleased((Method<?, ?>) arguments[0])
+                        method.getName().equals("register") && !isInOldVersion((Method<?, ?>) arguments[0])
                                 ? null
                                 : method.invoke(environment.getNetwork(), arguments));
         return createProxy(
@@ -27,7 +27,7 @@ final class ReleasedMethods {
                         method.getName().equals("getNetwork") ? network : method.invoke(environment, arguments));
     }
 
-    private static boolean isReleased(Method<?, ?> method) {
+    private static boolean isInOldVersion(Method<?, ?> method) {
         return !ADDED_METHOD_IDS.contains(method.id());
     }
 
