@@ -195,7 +195,7 @@
         <configuration>
           <argLine>${test.jvmOptions} --add-modules=jdk.incubator.vector</argLine>
           <forkCount>${test.forkCount}</forkCount>
-          <!-- A fixed order, in which RollingUpgradeTest, the longest, starts early. -->
+          <!-- A fixed order of classes and of their methods. -->
           <runOrder>reversealphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>

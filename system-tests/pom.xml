@@ -62,4 +62,24 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- Starts the classes in the order that scripts/test writes to .surefire-order. Their methods keep the usual order. -->
+    <profile>
+      <id>longest-first</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>order</runOrderStatisticsFileChecksum>
+              <systemPropertyVariables>
+                <junit.jupiter.testmethod.order.default>org.apache.maven.surefire.junitplatform.ReverseOrdering$ReverseMethodOrder</junit.jupiter.testmethod.order.default>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

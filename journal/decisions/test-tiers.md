@@ -22,6 +22,20 @@ Clusters that a test starts through the launcher keep the default options, so th
 One queue for the classes of all modules would also remove the wait of about three minutes for the unit tests of the modules on which the system tests depend. Maven cannot do that, and a runner of our own was not built.
 The last two minutes are `AdversarySystemTest` alone, which starts last.
 
+## System tests beside the unit tests
+
+The run later took 18 to 20 minutes, of which `RollingUpgradeTest` took about 12. It started only after the unit tests of the servers.
+
+On 16 cores or more, `scripts/test` now builds once and then starts two Maven processes. One runs the system tests, with
+`RollingUpgradeTest` and `AdversarySystemTest` first. The other runs the unit tests, three modules at a time and under `nice`, so that nodes get the cores first.
+By calculation this removes the three minutes of waiting and the last two minutes, which leaves 13 to 14. The whole run was not timed for this entry.
+
+| Option | Why not |
+|---|---|
+| Build 0.4.0 during the first Maven build | It gains under a minute, and the build would have to move out of `PublishedVersion`. The first test to start builds it, once |
+| Split the long classes | `RollingUpgradeTest` is one case, and splitting a shorter class does not shorten the run |
+| More JVMs for the system tests | `RollingUpgradeTest` has failed on saturated cores |
+
 ## Seeds
 
 An owner's partition depends on its key and on the network ID, so both come from the printed seed. The servers' secret keys, and the keys that the command line and the audit scripts generate, do not.

@@ -21,7 +21,8 @@ class TestCommandTest {
 
     @BeforeEach
     void createPath() throws Exception {
-        runProcess(pathDirectory, "bash", "-c", "ln -s $(type -P bash cat dirname readlink grep locale sed sort) .");
+        runProcess(
+                pathDirectory, "bash", "-c", "ln -s $(type -P bash cat dirname readlink grep locale nice sed sort) .");
         // The command must not delete the reports of the run that this test is part of.
         writeStub("rm", "");
         for (String name : List.of("mvn", "apt-get", "git", "curl", "jq", "npm", "promtool")) {
@@ -29,6 +30,7 @@ class TestCommandTest {
         }
         writeStub("node", "echo v22.1.0");
         writeStub("id", "echo 0");
+        writeStub("nproc", "echo 2");
     }
 
     @Test
@@ -87,6 +89,33 @@ class TestCommandTest {
         writeStub("mvn", "case \"$*\" in *" + mavenArgument + "*) exit 1 ;; esac");
 
         assertThat(runTestCommand()).contains("exit code 1");
+    }
+
+    @Test
+    void smallMachineRunsAllTestsInOneMavenProcess() throws Exception {
+        writeStub("chromium", "");
+
+        assertThat(runTestCommand())
+                .contains("ran mvn --batch-mode verify\n", "exit code 0")
+                .doesNotContain("-Plongest-first");
+    }
+
+    @Test
+    void largeMachineRunsUnitAndSystemTestsInSeparateMavenProcesses() throws Exception {
+        writeStub("chromium", "");
+        writeStub("nproc", "echo 16");
+
+        assertThat(runTestCommand())
+                .contains("!distribution,!system-tests", "-Plongest-first", "exit code 0")
+                .doesNotContain("ran mvn --batch-mode verify\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"spotless:check", "-Plint", ",!system-tests", "-Plongest-first"})
+    void failureOfAnyStepFailsTheCommandOnALargeMachine(String mavenArgument) throws Exception {
+        writeStub("nproc", "echo 16");
+
+        failureOfAnyStepFailsTheCommand(mavenArgument);
     }
 
     private String runTestCommand() throws Exception {
