@@ -337,6 +337,11 @@ At 90,225/s, in percent: median / 90th percentile / highest machine.
 
 The stages' medians and 99th percentiles were 9 and 22 ms for the batch, 3 and 11 for validation, 44 and 71 for the quorum, 0 and 12 for the payment ID, and 17 and 40 for the outbox. The set-up took about two minutes, and the drain and the check together four.
 
+## Nine operators at the peak
+
+The question: why does a commit take 15 to 30 ms at the peak, when a round trip inside a site and an fsync take 4? One machine cannot answer it, because the replicas must be on separate, starved hosts.
+The smallest fleet is the whole one with a 6-of-9 committee, since an operator's load does not depend on the committee's size: 106 machines with 342 cores, without faults or races.
+
 ## What stands in the way
 
 - **A guarantor's event loop also does its background work.** At the peak, copies, sweeps and checkpoints take it from 40 to over 60% once a node has 9 million locks, while half of the machine is idle. A commit waits for three such loops, and a vote for 36 operators.
