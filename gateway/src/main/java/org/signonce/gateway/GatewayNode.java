@@ -257,7 +257,7 @@ public final class GatewayNode implements Node {
                 reversalService,
                 settlements,
                 new PaymentForwarder(environment, lanes, authorizer, payments, health, config.deadlineMillis()),
-                new ReversalForwarder(environment, lanes, authorizer, settlements));
+                new ReversalForwarder(environment, lanes, authorizer, settlements, admission));
 
         groupState.start();
         homes.start();

@@ -208,6 +208,26 @@ class LaneForwardingTest {
         assertThat(listVoteSources()).containsExactly(3);
     }
 
+    @Test
+    void reversalIsNotForwardedWhileTheWholeLaneRefusesPayments() {
+        fixture.reconfigureGateways(Map.of("min_payments_in_flight", 4, "max_payments_in_flight", 4));
+        fixture.runBatches(12);
+        for (int round = 0; round < 3; round++) {
+            startPayments(40, 300);
+            fixture.simulation.runFor(Duration.ofMillis(300));
+        }
+
+        SettlementOutcome outcome =
+                fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payer.signPayment()), true);
+
+        assertThat(outcome.state()).isEqualTo(SettlementOutcome.State.VOIDED);
+        assertThat(requests).noneMatch(message -> message.hasMethod(LaneMethods.FORWARD_REVERSALS));
+
+        fixture.simulation.runFor(Duration.ofSeconds(3));
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payer.signPayment()), true);
+        assertThat(requests).anyMatch(message -> message.hasMethod(LaneMethods.FORWARD_REVERSALS));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void reversalDependsOnNoGatewayOfItsLane(boolean isCutOffFromLedger) {

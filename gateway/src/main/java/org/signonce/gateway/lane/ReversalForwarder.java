@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.lane.LaneMethods.GatewayState;
+import org.signonce.gateway.admission.AdmissionControl;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.RefusalCode;
@@ -44,6 +45,7 @@ public final class ReversalForwarder {
     private final LaneRouter router;
     private final Authorizer authorizer;
     private final SettlementService settlements;
+    private final AdmissionControl admission;
     private final ReversalBatcher batcher;
 
     /** For each member, the time until which it is known to get the ledger's receipts. */
@@ -52,7 +54,8 @@ public final class ReversalForwarder {
     private int forwardCount;
 
     public ReversalForwarder(
-            Environment environment, LaneRouter router, Authorizer authorizer, SettlementService settlements) {
+            Environment environment, LaneRouter router, Authorizer authorizer, SettlementService settlements, AdmissionControl admission) {
+        this.admission = admission;
         this.environment = environment;
         this.router = router;
         this.authorizer = authorizer;
@@ -81,6 +84,8 @@ public final class ReversalForwarder {
         Spend spend = reversal.request().signedSpend().spend();
         boolean isForwarded = !router.isOwnKey(spend.partitionKey())
                 && forwardCount < MAX_FORWARDS
+                // The reversals of an overloaded lane's failed taps would keep it overloaded.
+                && (router.hasReadyMember(spend.partitionKey(), List.of()) || admission.isCongested())
                 && authorizer.checkPayee(reversal.request().credential(), spend) instanceof Validation.Valid;
         return isForwarded ? router.selectMember(spend.partitionKey(), List.of()) : null;
     }
