@@ -342,6 +342,34 @@ The stages' medians and 99th percentiles were 9 and 22 ms for the batch, 3 and 1
 The question: why does a commit take 15 to 30 ms at the peak, when a round trip inside a site and an fsync take 4? One machine cannot answer it, because the replicas must be on separate, starved hosts.
 The smallest fleet is the whole one with a 6-of-9 committee, since an operator's load does not depend on the committee's size: 106 machines with 342 cores, without faults or races.
 
+### Result (4db18472)
+
+To save cores, the gateways had 4 and not 6. That was a mistake, and an instructive one: **the success was 0.38 to 0.68 on quiet hosts, because of the gateways.** I stopped the run after 200 s, so its history was not checked.
+
+The guarantors, at 23,000 votes a second for each node, as medians of 36 nodes:
+
+| Locks, millions | Event loop, percent | Of that waiting for a core | A commit, ms | An fsync, ms | Log, MB/s |
+|---|---|---|---|---|---|
+| 3 | 38 | 4 | 6 | 0.9 | 5 |
+| 5 | 49 | 5 | 12 | 1.3 | 7 |
+| 10 | 59 | 5 | 13 | 1.9 | 20 |
+
+So the commit doubles without any withheld CPU time, as soon as standby copies begin. At 9 million locks, they were 26% of the loop's samples, the sweep 6% and checkpoints 5%. Collections took 3 ms every 0.7 s, and were no cause.
+
+**A lane that had tipped over did not recover.** One gateway's host withheld 35% of its time during the ramp, while its compiler was still busy. For the next four minutes, the lane's three gateways each accepted 70 to 530 taps a second and
+refused 7,000 to 12,000, with under 10% withheld. Their loops were as busy as those of gateways that accepted 5,000.
+
+| Cause | Evidence |
+|---|---|
+| Refused taps are tried again | The lane received about twice its offered rate. The terminals follow the highest advice of any lane, which was 100% |
+| Other gateways forwarded the lane's reversals, and their repetitions | One of them sent 2.8 MB/s to one gateway of that lane, and 0.1 MB/s to a healthy one. Reversals took about 30% of the receiver's loop |
+| The platform's network took 1.5 of a gateway's 4 cores | The tunnel had 73% of a core, and the host's proxy and kernel threads 80%. The loop waited for a core for 27% of the time |
+| The lane's ledger partition fell behind | Its loop was 80% busy, half of that in prefetching |
+
+A gateway with spare capacity now keeps the reversals of a lane whose gateways all refuse payments. `LaneForwardingTest` shows the rule; its own gain was not measured.
+
+The generators, with 3 cores each, were idle for only 17% of the time, and their threads waited for a core longer than they ran.
+
 ## What stands in the way
 
 - **A guarantor's event loop also does its background work.** At the peak, copies, sweeps and checkpoints take it from 40 to over 60% once a node has 9 million locks, while half of the machine is idle. A commit waits for three such loops, and a vote for 36 operators.

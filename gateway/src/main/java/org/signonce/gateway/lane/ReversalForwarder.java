@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.signonce.gateway.lane.LaneMethods.GatewayState;
 import org.signonce.gateway.admission.AdmissionControl;
+import org.signonce.gateway.lane.LaneMethods.GatewayState;
 import org.signonce.gateway.payment.Authorizer;
 import org.signonce.gateway.settlement.SettlementService;
 import org.signonce.protocol.RefusalCode;
@@ -54,7 +54,11 @@ public final class ReversalForwarder {
     private int forwardCount;
 
     public ReversalForwarder(
-            Environment environment, LaneRouter router, Authorizer authorizer, SettlementService settlements, AdmissionControl admission) {
+            Environment environment,
+            LaneRouter router,
+            Authorizer authorizer,
+            SettlementService settlements,
+            AdmissionControl admission) {
         this.admission = admission;
         this.environment = environment;
         this.router = router;
