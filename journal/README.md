@@ -300,5 +300,6 @@ and mark the entries that it supersedes.
 - [Roofline](measurements/roofline.md)
 - [The soak runs](measurements/soak.md)
 - [The taps that two earlier builds stranded](measurements/stranded-taps.md)
+- [Ten questions for the manual](measurements/ten-questions.md)
 - [Trade-offs on real machines](measurements/trade-offs-on-real-machines.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
