@@ -28,6 +28,7 @@ so the request states a second time that it is a hold, by a flag or by its HTTP 
 | The hold's certificate is a claim | It opens no hold, and the merchant gets the whole amount as for any claim. A capture answers `not_held` |
 | A spend with the marker settled under rules version 4 | It stays a purchase |
 | A sweep reported 0 while a hold was open, so the rest reached an abandoned key | Both wallets count open holds as remaining |
+| A Java wallet's sweep missed a hold of another device once 200,000 later entries had evicted it | The history copies an evicted hold to the end of its log until the ledger shows that it is closed. Its expiry time is no such proof, because a revoked reversal key extends holds |
 | That count read only the last 10,000 history entries | The TypeScript history evicts no open hold. Java reads all 200,000 that it keeps; beyond them `HistoryLogTest` expects a failure, because the log deletes by position and does not learn of every capture |
 | A repeated capture with other increments was acknowledged, and left them open | The ledger stores a checksum of the list |
 

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.FundingPage;
@@ -33,6 +33,13 @@ final class HistoryLog {
     private static final int PAYOUT_DIGEST_FORMAT = 2;
     private static final int REFUSAL_FORMAT = 3;
     private static final int FUNDING_FORMAT = 4;
+
+    /** An entry of an open hold. */
+    private static final int HOLD_FORMAT = 5;
+
+    /** The copy of such an entry after its eviction. It is in no list, but a sweep counts it. */
+    private static final int EVICTED_HOLD_FORMAT = 6;
+
     private static final int MAX_CODE_BYTES = 64;
     private static final int MAX_CONCURRENT_READS = 10_000;
 
@@ -40,14 +47,27 @@ final class HistoryLog {
     private final LogSeal seal;
     private final RecordLog log;
     private final SequencedMap<Key, Long> positionsByKey = new LinkedHashMap<>();
+
+    /** The holds that were open when they were written, by ascending position. Only the ledger's decision removes one. */
+    private final SequencedMap<Key, StoredHold> holdsByKey = new LinkedHashMap<>();
+
     private final SequencedMap<Key, Hash> payoutDigestsByKey = new LinkedHashMap<>();
     private final SequencedMap<Key, WalletException.Code> refusalsByKey = new LinkedHashMap<>();
     private final Map<Long, FundingPage.Funding> fundingsByNonce = new HashMap<>();
+
+    private record StoredHold(HistoryRecord record, long position) {}
 
     /** The nonce of a transfer's payment ID, or the start of any other entry's ID. It precedes the record, for a fast replay. */
     private record Key(long high, long low) {
         static Key ofTransfer(PaymentId paymentId) {
             return new Key(paymentId.nonceHigh(), paymentId.nonceLow());
+        }
+
+        static Key ofRecord(HistoryRecord record) {
+            Spend spend = record.spend();
+            return spend != null && record.entry().kind() == HistoryEntry.Kind.TRANSFER_SENT
+                    ? ofTransfer(spend.paymentId())
+                    : new Key(record.entry().id().word0(), record.entry().id().word1());
         }
 
         static Key readFrom(ByteReader reader) {
@@ -67,7 +87,11 @@ final class HistoryLog {
             ByteReader reader = new ByteReader(networkId, entry.payload());
             int format = reader.readByte();
             switch (format) {
-                case ENTRY_FORMAT -> putNewest(positionsByKey, Key.readFrom(reader), entry.position());
+                case ENTRY_FORMAT -> indexEntry(Key.readFrom(reader), entry.position(), null);
+                case HOLD_FORMAT -> indexEntry(Key.readFrom(reader), entry.position(), HistoryRecord.readFrom(reader));
+                case EVICTED_HOLD_FORMAT ->
+                    holdsByKey.putLast(
+                            Key.readFrom(reader), new StoredHold(HistoryRecord.readFrom(reader), entry.position()));
                 case PAYOUT_DIGEST_FORMAT -> putNewest(payoutDigestsByKey, Key.readFrom(reader), Hash.readFrom(reader));
                 case REFUSAL_FORMAT ->
                     putNewest(
@@ -80,7 +104,7 @@ final class HistoryLog {
                 }
                 default ->
                     throw new DecodeException(
-                            "history record version=%d is not in [1, %d]".formatted(format, FUNDING_FORMAT));
+                            "history record version=%d is not in [1, %d]".formatted(format, EVICTED_HOLD_FORMAT));
             }
         });
     }
@@ -92,10 +116,7 @@ final class HistoryLog {
 
     /** @param isUpdate whether {@code record} replaces an earlier one, as when its hold has closed */
     void appendRecord(HistoryRecord record, boolean isUpdate) {
-        Spend spend = record.spend();
-        Key key = spend != null && record.entry().kind() == HistoryEntry.Kind.TRANSFER_SENT
-                ? Key.ofTransfer(spend.paymentId())
-                : new Key(record.entry().id().word0(), record.entry().id().word1());
+        Key key = Key.ofRecord(record);
         if (isUpdate || !positionsByKey.containsKey(key)) {
             writeRecord(key, record);
         }
@@ -115,11 +136,17 @@ final class HistoryLog {
     }
 
     private void writeRecord(Key key, HistoryRecord record) {
-        putNewest(
-                positionsByKey,
-                key,
-                log.append(key.beginRecord(ENTRY_FORMAT).write(record).toByteArray()));
+        int format = record.isHeld() ? HOLD_FORMAT : ENTRY_FORMAT;
+        indexEntry(key, log.append(key.beginRecord(format).write(record).toByteArray()), record.isHeld() ? record : null);
         seal.scheduleUpdate();
+    }
+
+    private void indexEntry(Key key, long position, @Nullable HistoryRecord hold) {
+        putNewest(positionsByKey, key, position);
+        holdsByKey.remove(key);
+        if (hold != null) {
+            holdsByKey.put(key, new StoredHold(hold, position));
+        }
     }
 
     Optional<CompletableFuture<HistoryRecord>> findTransfer(PaymentId paymentId) {
@@ -165,23 +192,40 @@ final class HistoryLog {
 
     /** Returns up to {@code limit} listed records, newest first. */
     CompletableFuture<List<HistoryRecord>> readNewest(int limit) {
-        return readMatching(
-                List.copyOf(positionsByKey.reversed().values()), HistoryRecord::isListed, limit, new ArrayList<>());
+        return readListed(List.copyOf(positionsByKey.reversed().values()), limit, new ArrayList<>());
     }
 
-    /** Returns all records of holds that were open when they were written. It reads the whole log. */
-    CompletableFuture<List<HistoryRecord>> readHolds() {
-        return readMatching(
-                List.copyOf(positionsByKey.values()), HistoryRecord::isHeld, MAX_RECORDS, new ArrayList<>());
+    /** Returns all records of holds that were open when they were written, evicted ones included. */
+    List<HistoryRecord> listHolds() {
+        return holdsByKey.values().stream().map(StoredHold::record).toList();
+    }
+
+    /** Returns those of {@link #listHolds} that the log keeps only for a sweep. */
+    List<HistoryRecord> listEvictedHolds() {
+        return holdsByKey.entrySet().stream()
+                .filter(hold -> !positionsByKey.containsKey(hold.getKey()))
+                .map(hold -> hold.getValue().record)
+                .toList();
+    }
+
+    /** Frees one of {@link #listEvictedHolds} that the ledger has closed. It may be listed once more after a restart. */
+    void forgetHold(HistoryRecord record) {
+        holdsByKey.remove(Key.ofRecord(record));
     }
 
     /** Completes when all records are durable, and frees the space of evicted ones. */
     CompletableFuture<Void> commitRecords() {
+        long retainedPosition =
+                positionsByKey.size() == MAX_RECORDS ? positionsByKey.firstEntry().getValue() : 0;
+        while (!holdsByKey.isEmpty() && holdsByKey.firstEntry().getValue().position < retainedPosition) {
+            Key key = holdsByKey.firstEntry().getKey();
+            HistoryRecord record = holdsByKey.firstEntry().getValue().record;
+            long position = log.append(key.beginRecord(EVICTED_HOLD_FORMAT).write(record).toByteArray());
+            holdsByKey.putLast(key, new StoredHold(record, position));
+        }
         CompletableFuture<Void> durable = new CompletableFuture<>();
         seal.update(() -> {
-            if (positionsByKey.size() == MAX_RECORDS) {
-                seal.deleteBefore(positionsByKey.firstEntry().getValue());
-            }
+            seal.deleteBefore(retainedPosition);
             durable.complete(null);
         });
         return durable;
@@ -193,8 +237,7 @@ final class HistoryLog {
         return sealed;
     }
 
-    private CompletableFuture<List<HistoryRecord>> readMatching(
-            List<Long> positions, Predicate<HistoryRecord> filter, int limit, List<HistoryRecord> listed) {
+    private CompletableFuture<List<HistoryRecord>> readListed(List<Long> positions, int limit, List<HistoryRecord> listed) {
         int count = Math.min(positions.size(), Math.min(MAX_CONCURRENT_READS, limit - listed.size()));
         if (count == 0) {
             return CompletableFuture.completedFuture(listed);
@@ -203,15 +246,16 @@ final class HistoryLog {
                         .map(this::readRecord)
                         .toList())
                 .thenCompose(records -> {
-                    records.stream().filter(filter).forEach(listed::add);
-                    return readMatching(positions.subList(count, positions.size()), filter, limit, listed);
+                    records.stream().filter(HistoryRecord::isListed).forEach(listed::add);
+                    return readListed(positions.subList(count, positions.size()), limit, listed);
                 });
     }
 
     private CompletableFuture<HistoryRecord> readRecord(long position) {
         return Futures.<byte[]>capture(callback -> log.read(position, callback)).thenApply(payload -> {
             ByteReader reader = new ByteReader(networkId, payload);
-            reader.expectVersion("history record", ENTRY_FORMAT);
+            // Only ENTRY_FORMAT and HOLD_FORMAT have a position, and their fields are the same.
+            reader.readByte();
             Key.readFrom(reader);
             return reader.readFully(HistoryRecord::readFrom);
         });

@@ -112,6 +112,7 @@ final class TransferRestorer {
                         followsRefresh ? fundings.readFundings() : CompletableFuture.completedFuture(null),
                         new TransferPageMerger(this::readPage, this::applyPage).mergePartitions(partitions))
                 .thenCompose(_ -> pendingRecords)
+                .thenCompose(_ -> new WalletHistory(context).forgetClosedHolds())
                 .thenCompose(_ -> context.store().history.commitRecords())
                 .thenApply(_ -> {
                     boolean isLastRead = isSettled && foreignOffsetCount == state.foreignOffsetCount;

@@ -58,14 +58,19 @@ record WalletHistory(WalletContext context) {
 
     /** Returns the total of the holds that the ledger has not closed, those of the key's other devices included. */
     CompletableFuture<Long> fetchHeldAmount() {
-        return context.store()
-                .history
-                .readHolds()
-                .thenCompose(this::updateRecords)
+        return updateRecords(context.store().history.listHolds())
                 .thenApply(records -> records.stream()
                         .filter(HistoryRecord::isHeld)
                         .mapToLong(record -> record.entry().amount())
                         .sum());
+    }
+
+    /** Frees the evicted holds that the ledger has closed. The result never fails, because the next call repeats the query. */
+    CompletableFuture<?> forgetClosedHolds() {
+        HistoryLog log = context.store().history;
+        return updateRecords(log.listEvictedHolds())
+                .thenAccept(records -> records.stream().filter(record -> !record.isHeld()).forEach(log::forgetHold))
+                .exceptionally(_ -> null);
     }
 
     static List<HistoryEntry> listEntries(List<HistoryRecord> records) {

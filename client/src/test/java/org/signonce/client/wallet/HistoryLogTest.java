@@ -1,45 +1,92 @@
 package org.signonce.client.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
 
-/** A sweep counts the holds that {@link HistoryLog#readHolds} returns. */
+/** A sweep counts the holds that {@link HistoryLog#listHolds} returns. */
 class HistoryLogTest {
+    private static final HistoryRecord HOLD = createRecord(0, HistoryEntry.State.HELD);
+
     private final TestNetwork keys = new TestNetwork(1);
     private final Simulation simulation = new Simulation(1, keys.networkId);
+    private final SimulatedMachine machine = simulation.addClientMachine("wallet");
+    private HistoryLog log;
+    private int recordCount;
 
-    @Test
-    void holdIsFoundBehindMoreRecordsThanAListReturns() {
-        assertThat(readHoldsAfterLaterRecords(WalletHistory.MAX_LIMIT + 1)).hasSize(1);
+    @BeforeEach
+    void appendHold() {
+        machine.setSegmentBytes(1 << 20);
+        log = new HistoryLog(machine.boot(), keys.networkId);
+        log.appendRecord(HOLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {WalletHistory.MAX_LIMIT + 1, HistoryLog.MAX_RECORDS - 1, HistoryLog.MAX_RECORDS, 450_000})
+    void holdIsFoundBehindLaterRecordsAndAfterAPowerLoss(int laterCount) {
+        appendRecords(laterCount);
+        assertThat(log.listHolds()).containsExactly(HOLD);
+
+        restartWallet();
+
+        assertThat(log.listHolds()).containsExactly(HOLD);
+        assertThat(log.listEvictedHolds()).hasSize(laterCount < HistoryLog.MAX_RECORDS ? 0 : 1);
+        assertThat(awaitResult(log.readNewest(WalletHistory.MAX_LIMIT))).doesNotContain(HOLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, HistoryLog.MAX_RECORDS})
+    void updateClosesAHold(int laterCount) {
+        appendRecords(laterCount);
+
+        log.appendRecord(createRecord(0, HistoryEntry.State.EXPIRED), /* isUpdate= */ true);
+        appendRecords(1);
+        restartWallet();
+
+        assertThat(log.listHolds()).isEmpty();
     }
 
     @Test
-    void holdIsFoundBehindMoreRecordsThanTheLogKeeps() {
-        List<HistoryRecord> holds = readHoldsAfterLaterRecords(HistoryLog.MAX_RECORDS);
-        expectFailure("the history evicts an open hold", () -> assertThat(holds).hasSize(1));
+    void forgottenHoldLeavesTheDisk() {
+        appendRecords(HistoryLog.MAX_RECORDS);
+
+        log.forgetHold(HOLD);
+        appendRecords(HistoryLog.MAX_RECORDS + 50_000);
+        restartWallet();
+
+        assertThat(log.listHolds()).isEmpty();
     }
 
-    private List<HistoryRecord> readHoldsAfterLaterRecords(int laterCount) {
-        SimulatedMachine machine = simulation.addClientMachine("wallet");
-        machine.setSegmentBytes(16 << 20);
-        var log = new HistoryLog(machine.boot(), keys.networkId);
-        for (int index = 0; index <= laterCount; index++) {
-            HistoryEntry.State state = index == 0 ? HistoryEntry.State.HELD : HistoryEntry.State.COMPLETED;
-            log.appendRecord(new HistoryRecord(
-                    new HistoryEntry(HistoryEntry.Kind.PAYMENT, new Hash(index, 0, 0, 0), 1, 500, null, state, 0),
-                    null));
+    private void appendRecords(int count) {
+        for (int index = 1; index <= count; index++) {
+            log.appendRecord(createRecord(++recordCount, HistoryEntry.State.COMPLETED));
+            if (index % 10_000 == 0 || index == count) {
+                awaitResult(log.commitRecords());
+            }
         }
-        CompletableFuture<List<HistoryRecord>> holds = log.commitRecords().thenCompose(_ -> log.readHolds());
-        simulation.runUntil(holds::isDone, Duration.ofHours(1));
-        return holds.join();
+    }
+
+    private void restartWallet() {
+        machine.losePower();
+        log = new HistoryLog(machine.boot(), keys.networkId);
+    }
+
+    private <T> T awaitResult(CompletableFuture<T> future) {
+        simulation.runUntil(future::isDone, Duration.ofHours(1));
+        return future.join();
+    }
+
+    private static HistoryRecord createRecord(int index, HistoryEntry.State state) {
+        return new HistoryRecord(
+                new HistoryEntry(HistoryEntry.Kind.PAYMENT, new Hash(index, 0, 0, 0), 1, 500, null, state, 0), null);
     }
 }
