@@ -80,25 +80,25 @@ public final class LedgerBenchmark {
     private static final long LOCK_AMOUNT = 1L << 32;
     private static final int OWNER_COUNT = 1 << 15;
     private static final int MAX_ACTIVE_LOCKS = 1 << 20;
-    private static final int BUNDLE_SIZE = Integer.getInteger("bundleSize", 256);
+    static final int BUNDLE_SIZE = Integer.getInteger("bundleSize", 256);
 
     private static final boolean IS_HOLDS = Boolean.getBoolean("holds");
     private static final int MERCHANT_COUNT = 14_000;
     private static final int FAILED_PERCENT = Integer.getInteger("failedPercent", 0);
 
-    private final TestNetwork keys =
+    final TestNetwork keys =
             new TestNetwork(1, Integer.getInteger("threshold", 3), Integer.getInteger("committeeSize", 5));
     private final CertificateAuthority authority = CertificateAuthority.generate("ledger");
     private final List<SigningKey> owners =
             Stream.generate(keys::createKey).limit(OWNER_COUNT).toList();
-    private final SigningKey reversalKey = keys.createKey();
-    private final List<Hash> activeLockIds = new ArrayList<>();
+    final SigningKey reversalKey = keys.createKey();
+    final List<Hash> activeLockIds = new ArrayList<>();
     private final Path root;
     private final NetworkDirectory directory;
-    private final ProductionEnvironment clientEnvironment;
-    private final LedgerClient client;
+    final ProductionEnvironment clientEnvironment;
+    final LedgerClient client;
 
-    private LedgerBenchmark(Path root) throws IOException {
+    LedgerBenchmark(Path root) throws IOException {
         this.root = Files.createDirectory(root);
         owners.parallelStream().forEach(SigningKey::getPublicKey);
         NetworkParameters parameters = new NetworkParameters(
@@ -213,9 +213,8 @@ public final class LedgerBenchmark {
                 (storage, onDurable) -> LedgerNode.initialize(storage, directory, endpoints.primary(), onDurable));
     }
 
-    private void run(int lockCount, int rate, int seconds, int hotPercent) throws IOException, InterruptedException {
-        NetworkDirectory.LedgerPartition endpoints =
-                directory.ledgerPartitions().getFirst();
+    /** Returns the primary, with {@code lockCount} locks and the merchants of {@link #reversalKey}. */
+    ProductionEnvironment startFundedPair(int lockCount) {
         ProductionEnvironment primary = startPair();
         Phase phase = new Phase();
         fundLocks(lockCount, System.currentTimeMillis() + directory.parameters().lockLifetimeMillis());
@@ -225,6 +224,13 @@ public final class LedgerBenchmark {
                 .map(merchant -> sign(new Operation.RegisterReversalKey(reversalKey.getPublicKey()), merchant))
                 .toList());
         awaitSealed(getSealedHeight() + 2);
+        return primary;
+    }
+
+    private void run(int lockCount, int rate, int seconds, int hotPercent) throws IOException, InterruptedException {
+        NetworkDirectory.LedgerPartition endpoints =
+                directory.ledgerPartitions().getFirst();
+        ProductionEnvironment primary = startFundedPair(lockCount);
         startQueries();
         long[] offsets = new long[activeLockIds.size()];
         for (int roundSeconds : List.of(10, seconds / 2, seconds / 2)) {
@@ -234,7 +240,7 @@ public final class LedgerBenchmark {
             return;
         }
         primary.close();
-        phase = new Phase();
+        Phase phase = new Phase();
         primary = startNode("primary", endpoints.primary(), (_, onDurable) -> onDurable.run());
         getSealedHeight();
         phase.report("restart", 1);
@@ -413,16 +419,20 @@ public final class LedgerBenchmark {
     }
 
     private CertificateBundle createBundle(int[] lockIndexes, long[] offsets) {
-        List<SignedSpend> spends = new ArrayList<>();
-        for (int index = 0; index < lockIndexes.length; index++) {
-            SigningKey owner = getOwner(lockIndexes[index]);
-            Input input = new Input(activeLockIds.get(lockIndexes[index]), offsets[index], 280);
-            Payee merchant = new Payee.Account(
-                    getOwner(lockIndexes[index] % MERCHANT_COUNT).getPublicKey());
-            PaymentId paymentId = IS_HOLDS ? new PaymentId(1, 0, 0).toHoldId(3600) : new PaymentId(1, 0, 0);
-            spends.add(new Spend(keys.networkId, owner.getPublicKey(), 0, List.of(input), merchant, paymentId)
-                    .sign(owner));
-        }
+        return certifySpends(IntStream.range(0, lockIndexes.length)
+                .mapToObj(index -> createSpend(lockIndexes[index], offsets[index]))
+                .toList());
+    }
+
+    SignedSpend createSpend(int lockIndex, long offset) {
+        SigningKey owner = getOwner(lockIndex);
+        Input input = new Input(activeLockIds.get(lockIndex), offset, 280);
+        Payee merchant = new Payee.Account(getOwner(lockIndex % MERCHANT_COUNT).getPublicKey());
+        PaymentId paymentId = IS_HOLDS ? new PaymentId(1, 0, 0).toHoldId(3600) : new PaymentId(1, 0, 0);
+        return new Spend(keys.networkId, owner.getPublicKey(), 0, List.of(input), merchant, paymentId).sign(owner);
+    }
+
+    CertificateBundle certifySpends(List<SignedSpend> spends) {
         VoteTree tree = VoteTree.build(
                 keys.networkId, spends.stream().map(SignedSpend::id).toList());
         List<SignedRoot> roots = keys.operatorKeys.stream()
@@ -452,11 +462,11 @@ public final class LedgerBenchmark {
         phase.report("mass expiry, with one batch interval", lockCount);
     }
 
-    private SigningKey getOwner(int lockIndex) {
+    SigningKey getOwner(int lockIndex) {
         return owners.get(lockIndex % OWNER_COUNT);
     }
 
-    private SignedOperation sign(Operation operation, SigningKey key) {
+    SignedOperation sign(Operation operation, SigningKey key) {
         return SignedOperation.sign(keys.networkId, operation, System.nanoTime(), key);
     }
 
@@ -487,7 +497,7 @@ public final class LedgerBenchmark {
     }
 
     /** Measures from its creation to {@link #report}: wall time, CPU by thread group, growth of the files, live heap. */
-    private final class Phase {
+    final class Phase {
         private final long startNanos = System.nanoTime();
         private final Map<String, Long> initialCpuNanos = sampleCpuNanos();
         private final Map<String, Long> initialFileBytes = sampleFileBytes();
