@@ -84,7 +84,8 @@ public final class FailedTapBenchmark {
         long startNanos = System.nanoTime();
         for (int step = 0; step < stepCount; step++) {
             LockSupport.parkNanos(startNanos + step * STEP_INTERVAL.toNanos() - System.nanoTime());
-            List<long[]> taps = Stream.generate(this::drawTap).limit(tapsPerStep).toList();
+            List<long[]> taps =
+                    Stream.generate(this::drawTap).limit(tapsPerStep).toList();
             // The second half of the warm-up returns the spends of the first.
             boolean returnsSpends = mode != Mode.WARMUP || 2 * step >= stepCount;
             openSteps.acquireUninterruptibly();
@@ -183,7 +184,8 @@ public final class FailedTapBenchmark {
 
     private void returnSpends(List<SignedSpend> spends) {
         ledger.clientEnvironment
-                .submit((Consumer<Object> callback) -> ledger.client.proveReversals(listSpends(spends), callback::accept))
+                .submit((Consumer<Object> callback) ->
+                        ledger.client.proveReversals(listSpends(spends), callback::accept))
                 .join();
         settleSpends(spends, Outcome.RETURNED);
     }

@@ -77,10 +77,15 @@ public final class IntervalSet implements Encodable {
     /** Returns the number of coins of {@code [start, end)} that are in this set. */
     public long getOverlapLength(long start, long end) {
         long length = 0;
-        for (int index = countBoundsAtMost(start) / 2; index < getIntervalCount() && getStart(index) < end; index++) {
+        for (int index = countIntervalsBelow(start); index < getIntervalCount() && getStart(index) < end; index++) {
             length += Math.min(end, getEnd(index)) - Math.max(start, getStart(index));
         }
         return length;
+    }
+
+    /** Returns the number of intervals whose coins are all below {@code coin}. */
+    public int countIntervalsBelow(long coin) {
+        return countBoundsAtMost(coin) / 2;
     }
 
     public int getIntervalCount() {

@@ -3,6 +3,7 @@ package org.signonce.ledger.service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.signonce.ledger.state.command.Command;
 import org.signonce.ledger.state.operation.FinalRefusals;
 import org.signonce.ledger.store.ReadSet;
@@ -21,13 +22,14 @@ record OperationService(Partition partition) {
             boolean isFromAcquirer,
             ReadSet readSet,
             Consumer<CallResult<List<Decision>>> callback) {
+        Supplier<List<Decision>> execution = partition.prepareExecution(command);
         partition.<CallResult<List<Decision>>>compute(
                 readSet,
                 () -> partition.getState().getRefusals().containsRefusedPayout(command.operations())
                         ? new CallResult.Failure<>(
                                 ErrorCode.FAILED_PRECONDITION,
                                 "a transfer has the nonce of a payout that was refused, or that has other transfers")
-                        : new CallResult.Success<>(decideOperations(command, isFromAcquirer)),
+                        : new CallResult.Success<>(completeDecisions(command, execution.get(), isFromAcquirer)),
                 CallResult.forwardFailure(callback, callback));
     }
 
@@ -66,8 +68,9 @@ record OperationService(Partition partition) {
     }
 
     /** A gateway reverses only a spend that its owner has signed, so it may learn that the spend exceeds a lock. */
-    private List<Decision> decideOperations(Command.RunOperations command, boolean isFromAcquirer) {
-        List<Decision> decisions = new ArrayList<>(partition.prefetchAndExecute(command));
+    private List<Decision> completeDecisions(
+            Command.RunOperations command, List<Decision> applied, boolean isFromAcquirer) {
+        List<Decision> decisions = new ArrayList<>(applied);
         for (int index = 0; index < decisions.size(); index++) {
             if (!(command.operations().get(index).operation() instanceof Operation.Reverse reverse)) {
                 continue;

@@ -2,7 +2,6 @@ package org.signonce.ledger.service;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -16,6 +15,7 @@ import org.signonce.ledger.log.MirroredLog;
 import org.signonce.ledger.replica.HistoryReplica;
 import org.signonce.ledger.replica.SnapshotHead;
 import org.signonce.ledger.state.PartitionState;
+import org.signonce.ledger.state.Prefetch;
 import org.signonce.ledger.state.command.Command;
 import org.signonce.ledger.state.command.CommandProgress;
 import org.signonce.ledger.state.command.PartitionSetup;
@@ -195,18 +195,16 @@ public final class Partition {
     /** Loads, as far as possible, what {@code commands} would read in the current state. */
     void prefetch(List<Command> commands, Consumer<ReadSet> callback) {
         ReadSet readSet = createReadSet();
-        record PendingCommand(Command command, BitSet loadedItems) {}
-        List<PendingCommand> pending = new ArrayList<>();
-        commands.forEach(command -> pending.add(new PendingCommand(command, new BitSet())));
+        List<Prefetch> pending =
+                new ArrayList<>(commands.stream().map(state::createPrefetch).toList());
         prefetchLoader.compute(
                 readSet,
                 () -> {
-                    List<PendingCommand> round = List.copyOf(pending);
+                    List<Prefetch> round = List.copyOf(pending);
                     pending.clear();
-                    // Only the items that miss are repeated.
                     DataNotLoaded.forEach(round, next -> {
                         pending.add(next);
-                        state.prefetch(next.command(), next.loadedItems());
+                        next.runLookups();
                         pending.removeLast();
                     });
                     return readSet;
@@ -216,7 +214,7 @@ public final class Partition {
 
     /** Like {@link #execute}, once the history that {@code command} reads is loaded. A failure may leave it partly applied. */
     void loadAndExecute(Command command, ReadSet readSet, Consumer<CallResult<List<Decision>>> callback) {
-        commandLoader.compute(readSet, () -> prefetchAndExecute(command), callback);
+        commandLoader.compute(readSet, prepareExecution(command), callback);
     }
 
     /** Runs {@code computation}, which may execute commands, and repeats it until the history that it reads is loaded. */
@@ -226,7 +224,7 @@ public final class Partition {
 
     /** Like {@link #loadAndExecute}, but waits for as long as the history is unavailable. */
     void executeWhenLoaded(Command command, ReadSet readSet, Consumer<List<Decision>> callback) {
-        computeUntilSuccess(readSet, () -> prefetchAndExecute(command), callback);
+        computeUntilSuccess(readSet, prepareExecution(command), callback);
     }
 
     /**
@@ -273,8 +271,16 @@ public final class Partition {
     }
 
     List<Decision> prefetchAndExecute(Command command) {
-        state.prefetch(command);
-        return execute(command);
+        return prepareExecution(command).get();
+    }
+
+    /** Returns {@link #prefetchAndExecute} as a computation whose repetitions skip the lookups that have succeeded. */
+    Supplier<List<Decision>> prepareExecution(Command command) {
+        Prefetch prefetch = state.createPrefetch(command);
+        return () -> {
+            prefetch.runLookups();
+            return execute(command);
+        };
     }
 
     /** Repeats {@code computation} for as long as the history that it reads is unavailable. */

@@ -300,8 +300,9 @@ public final class QueryService {
     private <R> CallResult<List<R>> querySpends(List<Spend> spends, BiFunction<PartitionView, Spend, R> query) {
         partition
                 .getView()
-                .prefetchLocks(
-                        spends.stream().map(spend -> spend.inputs().getFirst().lockId()));
+                .prefetchLocks(spends.stream()
+                        .filter(spend -> partition.getState().getVoidedSpends().findEntry(spend.id()) == null)
+                        .map(spend -> spend.inputs().getFirst().lockId()));
         return answerIfLocal(
                 spends.stream().mapToInt(getRouting()::getSpendPartition),
                 () -> DataNotLoaded.mapEach(spends, spend -> query.apply(partition.getView(), spend)));

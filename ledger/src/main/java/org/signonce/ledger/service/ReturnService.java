@@ -113,6 +113,13 @@ public final class ReturnService implements VoidedSpends.Listener {
         long nowMillis = environment.getMonotonicMillis();
         List<Hash> spendIds = work.schedule.takeSpends(connectionId, query.maxCount(), query.takesLease(), nowMillis);
         long backlogMillis = work.schedule.getBacklogMillis();
+        partition
+                .getView()
+                .prefetchLocks(spendIds.stream()
+                        .map(spendId -> Objects.requireNonNull(getVoidedSpends().findEntry(spendId))
+                                .inputs()
+                                .getFirst()
+                                .lockId()));
         partition.compute(
                 partition.createReadSet(),
                 () -> {

@@ -1,7 +1,6 @@
 package org.signonce.ledger.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -235,12 +234,12 @@ public final class PartitionState {
 
     /** Makes, in few rounds, the lookups that {@code command} is likely to make now, and changes nothing. */
     public void prefetch(Command command) {
-        prefetch(command, new BitSet());
+        createPrefetch(command).runLookups();
     }
 
-    /** Like {@link #prefetch(Command)}, but skips {@code loadedItems}, and adds the items that it finds loaded. */
-    public void prefetch(Command command, BitSet loadedItems) {
-        prefetcher.prefetch(command, loadedItems);
+    /** Like {@link #prefetch}, for a caller that repeats it after a miss. */
+    public Prefetch createPrefetch(Command command) {
+        return new Prefetch(() -> prefetcher.listLookups(command));
     }
 
     /**
@@ -376,7 +375,7 @@ public final class PartitionState {
             case Command.RecordRefusals record ->
                 refusals.recordRefusals(record, data.batch().getHeight());
             case Command.RecordReturns(List<Spend> taps) -> getReleasedTaps().recordReturns(taps);
-            case Command.UnlistSpends(List<Hash> spendIds) -> spendIds.forEach(data.voidedSpends()::removeSpend);
+            case Command.UnlistSpends(List<Hash> spendIds) -> spendIds.forEach(data.spends()::unlistSpend);
             case Command.RunReclaims _ -> data.reclaims().runStep();
             case Command.ExpireHolds _ -> holds.expireHolds();
             case Command.CloseBatch close -> closeBatch(close);

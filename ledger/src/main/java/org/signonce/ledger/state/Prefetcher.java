@@ -1,5 +1,6 @@
 package org.signonce.ledger.state;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -32,6 +33,7 @@ import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.Operation;
@@ -75,12 +77,17 @@ final class Prefetcher {
         index = data.historyIndex();
     }
 
-    /** @param loadedItems the certificates or operations to skip; it gains those whose lookups succeed */
-    void prefetch(Command command, BitSet loadedItems) {
+    /** Returns lookups that are independent of each other. This call itself reads only memory. */
+    List<Runnable> listLookups(Command command) {
+        return switch (command) {
+            case Command.SettleCertificates certificates -> new Bundle(certificates).listLookups();
+            case Command.RunOperations(List<SignedOperation> operations) -> listOperationLookups(operations);
+            default -> List.of(() -> prefetchWholeCommand(command));
+        };
+    }
+
+    private void prefetchWholeCommand(Command command) {
         switch (command) {
-            case Command.SettleCertificates certificates ->
-                new Bundle(certificates, loadedItems).prefetchCertificates();
-            case Command.RunOperations(List<SignedOperation> operations) -> prefetchOperations(operations, loadedItems);
             case Command.ReleaseCoins release -> DataNotLoaded.forEach(release.releases(), releases::prefetchRelease);
             case Command.CaptureHolds order -> DataNotLoaded.forEach(order.captures(), holds::prefetchCapture);
             case Command.ExpireHolds _ -> holds.readDueSpends();
@@ -89,37 +96,56 @@ final class Prefetcher {
             case Command.RecordEvidence(Evidence evidence) ->
                 data.evidenceFeed().prefetchDecision(evidence);
             case Command.ApplyCredits page -> DataNotLoaded.forEach(listNoticedSpends(page), spends::findAnnotation);
-            case Command.HoldFunds _, Command.Control _ -> {}
+            case Command.SettleCertificates _, Command.RunOperations _, Command.HoldFunds _, Command.Control _ -> {}
         }
     }
 
-    private void prefetchOperations(List<SignedOperation> operations, BitSet loadedItems) {
-        LongOpenHashSet reversedLocks = new LongOpenHashSet();
-        BitSet sharingItems = new BitSet();
-        List<Integer> pendingItems = new ArrayList<>();
-        LongArrayList pendingLocks = new LongArrayList();
-        for (int item = 0; item < operations.size(); item++) {
-            if (operations.get(item).operation() instanceof Operation.Reversal reversal) {
-                long lockWord = reversal.spend().inputs().getFirst().lockId().word0();
-                sharingItems.set(item, !reversedLocks.add(lockWord));
-                if (!loadedItems.get(item)) {
-                    pendingLocks.add(lockWord);
-                }
-            }
-            if (!loadedItems.get(item)) {
-                pendingItems.add(item);
+    private List<Runnable> listOperationLookups(List<SignedOperation> operations) {
+        List<Input> inputs = new ArrayList<>(operations.size());
+        for (SignedOperation signed : operations) {
+            if (signed.operation() instanceof Operation.Reversal reversal) {
+                inputs.addAll(reversal.spend().inputs());
             }
         }
-        data.locks().prefetchRows(pendingLocks.toLongArray());
-        DataNotLoaded.forEach(pendingItems, item -> {
-            SignedOperation signed = operations.get(item);
-            if (signed.operation() instanceof Operation.Reversal reversal) {
-                prefetchDecisions(reversal.spend(), sharingItems.get(item));
-            } else {
-                prefetchOperation(signed);
+        int[] rows = data.locks().findRows(inputs);
+        IntOpenHashSet reversedRows = new IntOpenHashSet();
+        IntOpenHashSet unlistedRows = new IntOpenHashSet();
+        List<Runnable> lookups = new ArrayList<>();
+        int inputIndex = 0;
+        for (SignedOperation signed : operations) {
+            if (!(signed.operation() instanceof Operation.Reversal reversal)) {
+                lookups.add(() -> prefetchOperation(signed));
+                continue;
             }
-            loadedItems.set(item);
-        });
+            int firstRow = rows[inputIndex];
+            boolean isLockShared = !reversedRows.add(firstRow);
+            Spend spend = reversal.spend();
+            if (!(reversal instanceof Operation.ReverseSigned)
+                    || signed.signer().equals(spend.payee().key())) {
+                unlistedRows.add(firstRow);
+            }
+            boolean readsHistory = spend.isHold()
+                    || (isLockShared && (unlistedRows.contains(firstRow) || mayGainAnnotations(firstRow)));
+            for (Input input : spend.inputs()) {
+                readsHistory |= mayHaveRecords(rows[inputIndex++], input);
+            }
+            if (readsHistory) {
+                lookups.add(() -> prefetchDecisions(spend, isLockShared));
+            }
+        }
+        return lookups;
+    }
+
+    /** Returns false if the history has nothing about a spend of {@code input} that memory lacks, as for nearly every tap and return. */
+    private boolean mayHaveRecords(int row, Input input) {
+        return data.locks().mayHaveStoredAnnotation(row, input) || data.locks().overlapsSpentCoins(row, input);
+    }
+
+    /** Returns whether the annotation of an earlier item can make a later one look up its own, although its coins are unspent. */
+    private boolean mayGainAnnotations(int row) {
+        return row == RowIndex.NO_ROW
+                || !data.batch().isVersion5()
+                || data.locks().getAnnotations(row) == LockEntry.Annotations.ANY;
     }
 
     private void prefetchOperation(SignedOperation signed) {
@@ -144,7 +170,7 @@ final class Prefetcher {
         }
     }
 
-    /** Nearly every failed tap lies above its lock's annotations, and needs no lookup on disk unless {@code isLockShared} with an earlier item. */
+    /** @param isLockShared whether an earlier item may annotate a spend of the same lock */
     private void prefetchDecisions(Spend spend, boolean isLockShared) {
         List<LockEntry> inputLocks = new ArrayList<>();
         if (isLockShared) {
@@ -178,38 +204,46 @@ final class Prefetcher {
     /** The inputs of one command that name one lock. */
     private final class LockUse {
         private final int row;
-        private long nextOffset;
+        private final LongArrayList gapOffsets = new LongArrayList(0);
+        private IntervalSet coins = IntervalSet.EMPTY;
+        private long lowestOffset = Long.MAX_VALUE;
         private int inputCount;
 
         LockUse(int row) {
             this.row = row;
-            nextOffset = row == RowIndex.NO_ROW
-                    ? Long.MAX_VALUE
-                    : Math.max(data.locks().getSpentEnd(row), data.locks().getAnnotationBound(row));
         }
 
-        /** Returns whether {@code input} lies above every spent coin, annotated spend and earlier input of the lock. */
+        /** Returns whether {@code input} only consumes its coins: nothing overlaps it, and its spend has no stored annotation. */
         boolean addInput(Input input) {
-            boolean isAbove = input.offset() >= nextOffset;
-            nextOffset = Math.max(nextOffset, input.end());
+            boolean isRegular = !mayHaveRecords(row, input)
+                    && (input.offset() >= coins.getHighestEnd()
+                            || !(coins.overlaps(input.offset(), input.end()) || mayGainAnnotations(row)));
+            if (isRegular && input.offset() < Math.max(data.locks().getSpentEnd(row), coins.getHighestEnd())) {
+                gapOffsets.add(input.offset());
+            }
+            coins = coins.add(input.offset(), input.end());
+            lowestOffset = Math.min(lowestOffset, input.offset());
             inputCount++;
-            return isAbove;
+            return isRegular;
         }
 
-        void prefetchAppends() {
-            if (row != RowIndex.NO_ROW) {
-                spends.prefetchAppends(row, inputCount);
+        void addLookups(List<Runnable> lookups) {
+            SpendHistory.Cursor cursor =
+                    row == RowIndex.NO_ROW ? null : data.locks().getCursor(row);
+            if (cursor == null || SpendHistory.fitsLastLeaf(cursor, lowestOffset, inputCount)) {
+                return;
             }
+            lookups.add(() -> spends.prefetchAppends(cursor, inputCount));
+            gapOffsets.forEach(offset -> lookups.add(() -> spends.prefetchInsertion(cursor, offset)));
         }
     }
 
     /**
-     * The certificates of one command. Nearly all of them only append to their locks, which reads nothing but the tree's right edge
-     * once for each full leaf. Each of the others is examined.
+     * The certificates of one command. Nearly all of them only add to the last leaves of their locks, which reads nothing but a path of
+     * the tree once for each full leaf. Each of the others is examined.
      */
     private final class Bundle {
         private final Command.SettleCertificates command;
-        private final BitSet loadedItems;
 
         /** By the first word of the ID. */
         private final LongOpenHashSet sharedLocks = new LongOpenHashSet();
@@ -218,12 +252,11 @@ final class Prefetcher {
         private final BitSet irregularIndexes = new BitSet();
         private @Nullable List<Certificate> certificates;
 
-        Bundle(Command.SettleCertificates command, BitSet loadedItems) {
+        Bundle(Command.SettleCertificates command) {
             this.command = command;
-            this.loadedItems = loadedItems;
         }
 
-        void prefetchCertificates() {
+        List<Runnable> listLookups() {
             List<Arrival> arrivals = new ArrayList<>(command.spends().size());
             List<Input> inputs = new ArrayList<>(2 * command.spends().size());
             for (int position = 0; position < command.spends().size(); position++) {
@@ -253,20 +286,16 @@ final class Prefetcher {
                     }
                 }
             }
-            List<Runnable> lookups = List.of(
-                    () -> DataNotLoaded.forEach(uses, LockUse::prefetchAppends),
-                    () -> DataNotLoaded.forEach(
-                            irregularIndexes.isEmpty() ? List.of() : arrivals, this::prefetchCertificate));
-            DataNotLoaded.forEach(lookups, Runnable::run);
-        }
-
-        private void prefetchCertificate(Arrival arrival) {
-            List<Hash> conflictIds = new ArrayList<>();
-            boolean isFirst = sharedLocks.isEmpty() || addToSharedLocks(arrival, conflictIds);
-            if (irregularIndexes.get(arrival.index()) && !loadedItems.get(arrival.index())) {
-                prefetchIrregular(arrival, isFirst, conflictIds);
-                loadedItems.set(arrival.index());
+            List<Runnable> lookups = new ArrayList<>();
+            uses.forEach(use -> use.addLookups(lookups));
+            for (Arrival arrival : irregularIndexes.isEmpty() ? List.<Arrival>of() : arrivals) {
+                List<Hash> conflictIds = new ArrayList<>();
+                boolean isFirst = sharedLocks.isEmpty() || addToSharedLocks(arrival, conflictIds);
+                if (irregularIndexes.get(arrival.index())) {
+                    lookups.add(() -> prefetchIrregular(arrival, isFirst, new ArrayList<>(conflictIds)));
+                }
             }
+            return lookups;
         }
 
         private void prefetchIrregular(Arrival arrival, boolean isFirst, List<Hash> conflictIds) {

@@ -94,6 +94,7 @@ class ReturnScheduleDifferentialTest {
                     merchants.get(random.nextInt(merchants.size())),
                     random.nextLong(50),
                     List.of(),
+                    1,
                     0);
             var spend = new ModelSpend();
             spend.firstLeaseEndMillis = nowMillis + timing.getFirstLeaseMillis();

@@ -174,6 +174,6 @@ class ReturnScheduleTest {
     }
 
     private VoidedSpends.Entry createEntry(PublicKey payee, long ownerKeyHash) {
-        return new VoidedSpends.Entry(Hash.createRandom(keys.random), merchant, payee, ownerKeyHash, List.of(), 0);
+        return new VoidedSpends.Entry(Hash.createRandom(keys.random), merchant, payee, ownerKeyHash, List.of(), 1, 0);
     }
 }

@@ -73,8 +73,9 @@ public record PartitionData(
         List<PublicKey> fundedOwners = new ArrayList<>();
         LockTable locks = new LockTable(historyIndex, setup.hashSeed(), fundedOwners::add);
         SpendFeed spendFeed = new SpendFeed(batch, registry);
-        SpendRecords spends =
-                new SpendRecords(locks, new SpendHistory(networkId, history), historyIndex, spendFeed, batch);
+        var voidedSpends = new VoidedSpends(networkId, history, acquirers, VoidedSpends.MAX_ENTRIES);
+        SpendRecords spends = new SpendRecords(
+                locks, new SpendHistory(networkId, history), historyIndex, spendFeed, voidedSpends, batch);
         return new PartitionData(
                 historyIndex,
                 batch,
@@ -94,7 +95,7 @@ public record PartitionData(
                 acquirers,
                 new CertifiedLocks(setup, batch, locks, historyIndex),
                 new ReturnBalances(batch, setup.hashSeed(), fundedOwners::add),
-                new VoidedSpends(networkId, history, acquirers, VoidedSpends.MAX_ENTRIES),
+                voidedSpends,
                 fundedOwners);
     }
 

@@ -17,7 +17,6 @@ import org.signonce.protocol.crypto.Hash;
  *
  * @param row the lock's row while it is live, otherwise {@link RowIndex#NO_ROW}
  * @param indexInBatch the index of its leaf, or for a certified lock {@link #FIRST_CERTIFIED_INDEX} plus its sequence number
- * @param annotationBound a spend whose first input starts at or above this offset of the lock has no {@code SpendAnnotation}
  */
 public record LockEntry(
         int row,
@@ -28,9 +27,17 @@ public record LockEntry(
         SpentCoins spentCoins,
         SpendHistory.Cursor historyCursor,
         LockStatus.State state,
-        long annotationBound)
+        Annotations annotations)
         implements Encodable {
     public static final int FIRST_CERTIFIED_INDEX = 1 << 30;
+
+    /** Which of the spends whose first input is in this lock may have a {@code SpendAnnotation}. It only saves lookups. */
+    public enum Annotations {
+        NONE,
+        /** Those that are in the list of voided spends, and those whose first input overlaps {@code spentCoins}. */
+        LISTED_OR_CONSUMED,
+        ANY
+    }
 
     /** Reads a closed lock. */
     public static LockEntry readFrom(ByteReader reader) {
@@ -43,7 +50,7 @@ public record LockEntry(
                 SpentCoins.readFrom(reader),
                 SpendHistory.Cursor.readFrom(reader),
                 LockStatus.State.fromId(reader.readByte()),
-                Long.MAX_VALUE);
+                Annotations.ANY);
     }
 
     public boolean isCertified() {
@@ -69,7 +76,7 @@ public record LockEntry(
                 spentCoins,
                 historyCursor,
                 finalState,
-                Long.MAX_VALUE);
+                Annotations.ANY);
     }
 
     @Override

@@ -48,7 +48,11 @@ public final class LockTable {
 
     private static final int LIVE = 1;
     private static final int RECLAIM_QUEUED = 2;
-    private static final int HAS_SPEND_ANNOTATIONS = 4;
+
+    // See LockEntry.Annotations. Release 0.4.0 knows only the first of these.
+    private static final int HAS_ANY_ANNOTATIONS = 4;
+    private static final int HAS_LISTED_OR_CONSUMED_ANNOTATIONS = 128;
+
     private static final long FRAGMENTED = -1;
 
     public static final long UNKNOWN_END = FRAGMENTED;
@@ -64,8 +68,8 @@ public final class LockTable {
     private final Int2ObjectOpenHashMap<SpentCoins> fragmentedCoins = new Int2ObjectOpenHashMap<>();
 
     /**
-     * For a row with {@link #HAS_SPEND_ANNOTATIONS}, an offset that exceeds those of the annotated spends. It is in no snapshot, so it
-     * is absent if the flag was set before this process started. It only saves lookups, and affects no decision.
+     * For a row with annotations, an offset that exceeds those of the annotated spends. It is in no snapshot, so it
+     * is absent if the row had one before this process started. It only saves lookups, and affects no decision.
      */
     private final Int2LongOpenHashMap annotationBounds = new Int2LongOpenHashMap();
 
@@ -209,6 +213,10 @@ public final class LockTable {
         return (int) states.get(row, LINKS);
     }
 
+    public long getFallbackTimeMillis(int row) {
+        return definitions.get(row, FALLBACK_TIME);
+    }
+
     public Hash getId(int row) {
         return definitions.getHash(row, ID);
     }
@@ -231,12 +239,40 @@ public final class LockTable {
                 getSpentCoins(row),
                 readCursor(states, row),
                 isReclaimQueued(row) ? LockStatus.State.RECLAIM_QUEUED : LockStatus.State.OPEN,
-                getAnnotationBound(row));
+                getAnnotations(row));
     }
 
-    /** See {@link LockEntry#annotationBound}. */
-    public long getAnnotationBound(int row) {
-        return hasFlag(row, HAS_SPEND_ANNOTATIONS) ? annotationBounds.getOrDefault(row, Long.MAX_VALUE) : 0;
+    /** Returns whether only the history can tell if a spend whose first input is {@code input}, and that is not listed, has an annotation. */
+    public boolean mayHaveStoredAnnotation(int row, Input input) {
+        return switch (row == RowIndex.NO_ROW ? null : getAnnotations(row)) {
+            case null -> true;
+            case NONE -> false;
+            case LISTED_OR_CONSUMED -> overlapsSpentCoins(row, input) && input.offset() < getAnnotationBound(row);
+            case ANY -> input.offset() < getAnnotationBound(row);
+        };
+    }
+
+    /** Returns false only if no coin of {@code input} is consumed in the live lock at {@code row}. */
+    public boolean overlapsSpentCoins(int row, Input input) {
+        long spentPrefix = states.get(row, SPENT_PREFIX);
+        return spentPrefix == FRAGMENTED
+                ? fragmentedCoins.get(row).ranges().overlaps(input.offset(), input.end())
+                : input.offset() < spentPrefix;
+    }
+
+    public LockEntry.Annotations getAnnotations(int row) {
+        if (hasFlag(row, HAS_ANY_ANNOTATIONS)) {
+            return LockEntry.Annotations.ANY;
+        }
+        return hasFlag(row, HAS_LISTED_OR_CONSUMED_ANNOTATIONS)
+                ? LockEntry.Annotations.LISTED_OR_CONSUMED
+                : LockEntry.Annotations.NONE;
+    }
+
+    private long getAnnotationBound(int row) {
+        return getAnnotations(row) == LockEntry.Annotations.NONE
+                ? 0
+                : annotationBounds.getOrDefault(row, Long.MAX_VALUE);
     }
 
     /** Returns an offset from which all coins of the live lock at {@code row} are unspent. */
@@ -298,9 +334,9 @@ public final class LockTable {
     }
 
     /** Notes that a spend whose first input starts at {@code offset} of the lock at {@code row} has an annotation. */
-    public void markSpendAnnotation(int row, long offset) {
+    public void markSpendAnnotation(int row, long offset, boolean isListedOrConsumed) {
         annotationBounds.put(row, Math.max(getAnnotationBound(row), offset + 1));
-        setFlag(row, HAS_SPEND_ANNOTATIONS);
+        setFlag(row, isListedOrConsumed ? HAS_LISTED_OR_CONSUMED_ANNOTATIONS : HAS_ANY_ANNOTATIONS);
     }
 
     /** Moves a live lock to the history index and returns its unspent amount. */

@@ -197,9 +197,9 @@ public final class SpendHistory {
         }
     }
 
-    /** Returns whether {@link #add} of one range at {@code offset} reads nothing. That holds for most returns of failed taps. */
-    public static boolean fitsLastLeaf(Cursor cursor, long offset) {
-        return offset >= cursor.lastLeaf().start() && cursor.lastLeaf().rangeCount() < LEAF_CAPACITY;
+    /** Returns whether {@link #add} of {@code rangeCount} ranges from {@code offset} on reads nothing. That holds for most taps and their returns. */
+    public static boolean fitsLastLeaf(Cursor cursor, long offset, int rangeCount) {
+        return offset >= cursor.lastLeaf().start() && cursor.lastLeaf().rangeCount() + rangeCount <= LEAF_CAPACITY;
     }
 
     /** Loads what {@link #add} reads for a range at {@code offset}, whichever other ranges are added first. */

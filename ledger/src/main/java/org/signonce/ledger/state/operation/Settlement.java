@@ -26,7 +26,6 @@ import org.signonce.ledger.state.registry.EvidenceFeed;
 import org.signonce.ledger.state.registry.RegistryReplica;
 import org.signonce.ledger.state.spend.SpendAnnotation;
 import org.signonce.ledger.state.spend.SpendRecords;
-import org.signonce.ledger.state.spend.VoidedSpends;
 import org.signonce.ledger.store.LruCache;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Evidence;
@@ -53,7 +52,6 @@ public final class Settlement {
     private final CertifiedLocks certifiedLocks;
     private final ReturnBalances returns;
     private final Holds holds;
-    private final VoidedSpends voidedSpends;
     private final RegistryReplica registry;
     private final EvidenceFeed evidenceFeed;
     private final OpenBatch batch;
@@ -68,7 +66,6 @@ public final class Settlement {
         this.claims = data.claims();
         this.certifiedLocks = data.certifiedLocks();
         this.returns = data.returns();
-        this.voidedSpends = data.voidedSpends();
         this.registry = data.registry();
         this.evidenceFeed = data.evidenceFeed();
         this.batch = data.batch();
@@ -162,7 +159,7 @@ public final class Settlement {
     private void addSpendEntry(Arrival arrival, Decision decision, byte[] outcomeIds) {
         certificateCount++;
         if (decision.outcome() == Outcome.RETURNED || decision.outcome() == Outcome.CLAIM_VOIDED) {
-            voidedSpends.removeSpend(arrival.getSpend().id());
+            spends.unlistSpend(arrival.getSpend().id());
         }
         outcomeIds[arrival.index()] = holds.isHeld(arrival.getSpend(), decision)
                 ? ExportBlock.HELD_OUTCOME_ID

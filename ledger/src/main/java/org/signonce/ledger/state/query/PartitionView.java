@@ -245,9 +245,13 @@ public final class PartitionView {
     }
 
     public SpendDetails getSpendDetails(Spend spend) {
-        LockEntry firstLock = data.locks().find(spend.inputs().getFirst().lockId());
-        SpendAnnotation annotation =
-                firstLock == null ? new SpendAnnotation() : data.spends().getAnnotation(spend, firstLock);
+        // A listed spend has no certificate, so the proof of its reversal needs no lock.
+        SpendAnnotation listed = data.spends().findListedAnnotation(spend.id());
+        LockEntry firstLock =
+                listed == null ? data.locks().find(spend.inputs().getFirst().lockId()) : null;
+        SpendAnnotation annotation = firstLock == null
+                ? Objects.requireNonNullElseGet(listed, SpendAnnotation::new)
+                : data.spends().getAnnotation(spend, firstLock);
         Decision certificate =
                 firstLock == null ? null : data.spends().findCertificateDecision(spend, firstLock, annotation);
         if (holds.isHeld(spend, certificate)) {

@@ -65,6 +65,10 @@ public final class ReleasedTaps {
         List<Spend> returnedTaps = new ArrayList<>();
         List<Hash> finishedIds = new ArrayList<>();
         DataNotLoaded.forEach(spendIds, spendId -> {
+            VoidedSpends.Entry entry = voidedSpends.findEntry(spendId);
+            if (entry != null && spends.isOpen(entry.inputs().getFirst())) {
+                return;
+            }
             SignedSpend listed = voidedSpends.findSpend(spendId);
             Spend spend = listed != null
                     ? listed.spend()
@@ -107,7 +111,7 @@ public final class ReleasedTaps {
     public void recordReturns(List<Spend> taps) {
         for (Spend tap : taps) {
             index.put(HistoryIndex.Kind.RETURNED_TAP, tap.id(), _ -> {});
-            voidedSpends.removeSpend(tap.id());
+            spends.unlistSpend(tap.id());
         }
         batch.addReturnedTaps(taps);
     }

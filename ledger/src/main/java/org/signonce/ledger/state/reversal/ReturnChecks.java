@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.signonce.ledger.state.data.PartitionData;
-import org.signonce.ledger.state.lock.LockEntry;
-import org.signonce.ledger.store.RowIndex;
 import org.signonce.protocol.CoinRelease;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
@@ -51,7 +49,8 @@ public final class ReturnChecks {
 
     /** Requires proof that the owner has signed {@code spend}. */
     public void addReversal(Spend spend, Decision decision) {
-        if (decision.outcome() != Outcome.REFUND_DUE && !isOpen(spend.inputs().getFirst())) {
+        if (decision.outcome() != Outcome.REFUND_DUE
+                && !data.spends().isOpen(spend.inputs().getFirst())) {
             work.spendIds.add(spend.id());
         }
     }
@@ -90,14 +89,5 @@ public final class ReturnChecks {
     public void clear() {
         work = new Work();
         deferredCoinsByLock.clear();
-    }
-
-    /** Returns whether memory alone shows that a certificate can still consume all coins of {@code input}. */
-    private boolean isOpen(Input input) {
-        int row = data.locks().findRow(input.lockId());
-        LockEntry lock = row == RowIndex.NO_ROW ? null : data.locks().getEntry(row);
-        return lock != null
-                && data.batch().getTimeMillis() <= lock.terms().fallbackTimeMillis()
-                && !lock.spentCoins().ranges().overlaps(input.offset(), input.end());
     }
 }

@@ -80,6 +80,18 @@ public final class Reversals {
     }
 
     public Decision reverse(PublicKey signer, Spend spend) {
+        return reverse(signer, spend, null);
+    }
+
+    /** Like {@link #reverse(PublicKey, Spend)}. The outcome is {@code LIMIT_EXCEEDED} if the spend is voided, but its merchant's list is full. */
+    public Decision reverseSigned(PublicKey signer, SignedSpend signed) {
+        Spend spend = signed.spend();
+        return reverse(
+                signer, spend, signer.equals(acquirers.findKey(spend.payee().key())) ? signed : null);
+    }
+
+    /** @param listable the signed {@code spend}, if the {@link VoidedSpends} have to hold it while it has no certificate */
+    private Decision reverse(PublicKey signer, Spend spend, @Nullable SignedSpend listable) {
         if (batch.isVersion3() && isToOwnLock(spend) && signer.equals(spend.owner())) {
             return voidSpendToOwnLock(spend);
         }
@@ -93,10 +105,17 @@ public final class Reversals {
             return batch.decide(refusal);
         }
         SpendAnnotation annotation = spends.getAnnotation(spend, inputLocks.getFirst());
-        if (annotation.reversal != null) {
+        if (annotation.reversal != null && (listable == null || annotation.reversal.outcome() != Outcome.VOIDED)) {
             return annotation.reversal;
         }
         Decision certificate = spends.findCertificateDecision(spend, inputLocks.getFirst(), annotation);
+        if (annotation.reversal != null) {
+            return certificate == null
+                            && listable != null
+                            && !voidedSpends.tryAddSpend(listable, signer, annotation.reversal.height())
+                    ? batch.decide(Outcome.LIMIT_EXCEEDED)
+                    : annotation.reversal;
+        }
         if (!isCurrentKey && !couldHaveAccepted(graceEndHeight, certificate, inputLocks)) {
             return batch.decide(Outcome.UNAUTHORIZED);
         }
@@ -128,22 +147,13 @@ public final class Reversals {
         if (certificate == null && spend.isMerchantPayment() && batch.isVersion4()) {
             releasedTaps.addVoidedTap(spend);
         }
-        return recordReversal(spend, annotation, paidAmount > 0 ? Outcome.REFUND_DUE : Outcome.VOIDED, refundAmount);
-    }
-
-    /** Like {@link #reverse}. The outcome is {@code LIMIT_EXCEEDED} if the spend is voided, but its merchant's list is full. */
-    public Decision reverseSigned(PublicKey signer, SignedSpend signed) {
-        Spend spend = signed.spend();
-        List<LockEntry> inputLocks = new ArrayList<>();
-        boolean needsListing = signer.equals(acquirers.findKey(spend.payee().key()))
-                && spends.resolveInputs(spend, inputLocks) == null
-                && spends.findCertificateDecision(
-                                spend, inputLocks.getFirst(), spends.getAnnotation(spend, inputLocks.getFirst()))
-                        == null;
-        Decision decision = reverse(signer, spend);
-        return decision.outcome() == Outcome.VOIDED && needsListing && !voidedSpends.tryAddSpend(signed, signer)
-                ? batch.decide(Outcome.LIMIT_EXCEEDED)
-                : decision;
+        // The listing precedes the annotation, which notes in the lock whether the list has the spend.
+        boolean isListFull = certificate == null
+                && listable != null
+                && !voidedSpends.tryAddSpend(listable, signer, batch.getHeight());
+        Decision decision =
+                recordReversal(spend, annotation, paidAmount > 0 ? Outcome.REFUND_DUE : Outcome.VOIDED, refundAmount);
+        return isListFull ? batch.decide(Outcome.LIMIT_EXCEEDED) : decision;
     }
 
     /** A certificate may have created the lock, so it makes the spend irreversible. */

@@ -37,6 +37,7 @@ public final class SpendRecords {
     private final SpendHistory spendHistory;
     private final HistoryIndex historyIndex;
     private final SpendFeed spendFeed;
+    private final VoidedSpends voidedSpends;
     private final OpenBatch batch;
 
     public SpendRecords(
@@ -44,7 +45,9 @@ public final class SpendRecords {
             SpendHistory spendHistory,
             HistoryIndex historyIndex,
             SpendFeed spendFeed,
+            VoidedSpends voidedSpends,
             OpenBatch batch) {
+        this.voidedSpends = voidedSpends;
         this.locks = locks;
         this.spendHistory = spendHistory;
         this.historyIndex = historyIndex;
@@ -142,8 +145,12 @@ public final class SpendRecords {
     public List<Input> findUnspentRanges(LockEntry lock, Input input) {
         IntervalSet spent = lock.spentCoins().ranges();
         TreeMap<Long, Long> endsByStart = new TreeMap<>();
-        if (lock.spentCoins().isExact()) {
-            for (int index = 0; index < spent.getIntervalCount(); index++) {
+        if (!spent.overlaps(input.offset(), input.end())) {
+            return List.of(input);
+        } else if (lock.spentCoins().isExact()) {
+            for (int index = spent.countIntervalsBelow(input.offset());
+                    index < spent.getIntervalCount() && spent.getStart(index) < input.end();
+                    index++) {
                 endsByStart.put(spent.getStart(index), spent.getEnd(index));
             }
         } else {
@@ -203,21 +210,65 @@ public final class SpendRecords {
 
     public SpendAnnotation getAnnotation(Spend spend, LockEntry firstLock) {
         SpendAnnotation annotation =
-                spend.inputs().getFirst().offset() < firstLock.annotationBound() ? findAnnotation(spend.id()) : null;
+                firstLock.annotations() == LockEntry.Annotations.NONE ? null : findListedAnnotation(spend.id());
+        if (annotation == null
+                && locks.mayHaveStoredAnnotation(firstLock.row(), spend.inputs().getFirst())) {
+            annotation = findStoredAnnotation(spend.id());
+        }
         return annotation == null ? new SpendAnnotation() : annotation;
     }
 
     /** Returns null for a spend of another partition too. */
     public @Nullable SpendAnnotation findAnnotation(Hash spendId) {
+        SpendAnnotation annotation = findListedAnnotation(spendId);
+        return annotation == null ? findStoredAnnotation(spendId) : annotation;
+    }
+
+    /** Returns null unless the spend is in the {@link VoidedSpends}. Such a spend has no certificate, so its reversal is all that is known. */
+    public @Nullable SpendAnnotation findListedAnnotation(Hash spendId) {
+        VoidedSpends.Entry entry = voidedSpends.findEntry(spendId);
+        if (entry == null) {
+            return null;
+        }
+        SpendAnnotation annotation = new SpendAnnotation();
+        annotation.reversal = new Decision(Outcome.VOIDED, entry.reversalHeight());
+        return annotation;
+    }
+
+    private @Nullable SpendAnnotation findStoredAnnotation(Hash spendId) {
         return historyIndex.find(HistoryIndex.Kind.SPEND_ANNOTATION, spendId, SpendAnnotation::readFrom);
     }
 
     public void putAnnotation(Spend spend, SpendAnnotation annotation) {
         replaceAnnotation(spend.id(), annotation);
-        int row = locks.findRow(spend.inputs().getFirst().lockId());
+        Input input = spend.inputs().getFirst();
+        int row = locks.findRow(input.lockId());
         if (row != RowIndex.NO_ROW) {
-            locks.markSpendAnnotation(row, spend.inputs().getFirst().offset());
+            // Before version 5, release 0.4.0 may load the snapshot.
+            boolean isListedOrConsumed = batch.isVersion5()
+                    && (voidedSpends.findEntry(spend.id()) != null || locks.overlapsSpentCoins(row, input));
+            locks.markSpendAnnotation(row, input.offset(), isListedOrConsumed);
         }
+    }
+
+    /** Removes a spend from the {@link VoidedSpends}, if it is there. It makes no lookup, so it may follow a change. */
+    public void unlistSpend(Hash spendId) {
+        VoidedSpends.Entry entry = voidedSpends.removeSpend(spendId);
+        if (entry != null) {
+            Input input = entry.inputs().getFirst();
+            int row = locks.findRow(input.lockId());
+            if (row != RowIndex.NO_ROW && !locks.overlapsSpentCoins(row, input)) {
+                locks.markSpendAnnotation(row, input.offset(), /* isListedOrConsumed= */ false);
+            }
+        }
+    }
+
+    /** Returns whether memory alone shows that a certificate can still consume all coins of {@code input}. */
+    public boolean isOpen(Input input) {
+        int row = locks.findRow(input.lockId());
+        return row != RowIndex.NO_ROW
+                && batch.getTimeMillis() <= locks.getFallbackTimeMillis(row)
+                && !locks.overlapsSpentCoins(row, input);
     }
 
     /** Requires that the spend already has an annotation. */
@@ -244,14 +295,19 @@ public final class SpendRecords {
     public void prefetchConsumption(LockEntry lock, Input range, boolean isFirst) {
         if (isFirst && isRightmost(lock, range)) {
             spendHistory.prefetchAppends(lock.historyCursor(), 1);
-        } else if (!isFirst || !SpendHistory.fitsLastLeaf(lock.historyCursor(), range.offset())) {
+        } else if (!isFirst || !SpendHistory.fitsLastLeaf(lock.historyCursor(), range.offset(), 1)) {
             spendHistory.prefetchInsertion(lock.historyCursor(), range.offset());
         }
     }
 
-    /** Loads what consuming {@code rangeCount} ascending ranges, above all spent coins of the live lock at {@code row}, reads. */
-    public void prefetchAppends(int row, int rangeCount) {
-        spendHistory.prefetchAppends(locks.getCursor(row), rangeCount);
+    /** Loads what consuming {@code rangeCount} ascending ranges, above all spent coins of a lock, reads. */
+    public void prefetchAppends(SpendHistory.Cursor cursor, int rangeCount) {
+        spendHistory.prefetchAppends(cursor, rangeCount);
+    }
+
+    /** Loads what consuming a range at {@code offset} reads, whichever other ranges of its lock are consumed first. */
+    public void prefetchInsertion(SpendHistory.Cursor cursor, long offset) {
+        spendHistory.prefetchInsertion(cursor, offset);
     }
 
     /** Loads what consuming {@code ranges} in any order reads. */

@@ -39,10 +39,17 @@ public final class VoidedSpends {
 
     /**
      * @param acquirerId the first reversal key of the merchant's acquirer
+     * @param reversalHeight the batch in which the spend was voided
      * @param pointer locates the signed spend in the history
      */
     public record Entry(
-            Hash spendId, PublicKey acquirerId, PublicKey merchant, long partitionKey, List<Input> inputs, long pointer)
+            Hash spendId,
+            PublicKey acquirerId,
+            PublicKey merchant,
+            long partitionKey,
+            List<Input> inputs,
+            long reversalHeight,
+            long pointer)
             implements Encodable {
         static Entry readFrom(ByteReader reader) {
             return new Entry(
@@ -51,13 +58,14 @@ public final class VoidedSpends {
                     PublicKey.readFrom(reader),
                     reader.readVarint(),
                     SnapshotParts.readAll(reader, Input::readFrom),
+                    reader.readVarint(),
                     reader.readVarint());
         }
 
         @Override
         public void writeTo(ByteWriter writer) {
             writer.write(spendId).write(acquirerId).write(merchant).writeVarint(partitionKey);
-            writer.writeList(inputs).writeVarint(pointer);
+            writer.writeList(inputs).writeVarint(reversalHeight).writeVarint(pointer);
         }
     }
 
@@ -99,6 +107,10 @@ public final class VoidedSpends {
         return acquirer == null ? null : acquirer.getReversalKeys().getFirst();
     }
 
+    public @Nullable Entry findEntry(Hash spendId) {
+        return entriesBySpendId.get(spendId);
+    }
+
     /** Returns null unless the spend is listed. It reads the history. */
     public @Nullable SignedSpend findSpend(Hash spendId) {
         Entry entry = entriesBySpendId.get(spendId);
@@ -123,7 +135,7 @@ public final class VoidedSpends {
      * Lists {@code signed} for the acquirer of {@code reversalKey}, unless its merchant already has as many entries as remain free.
      * Returns whether the spend is listed. It makes no lookup, so it may follow a change.
      */
-    public boolean tryAddSpend(SignedSpend signed, PublicKey reversalKey) {
+    public boolean tryAddSpend(SignedSpend signed, PublicKey reversalKey, long reversalHeight) {
         if (entriesBySpendId.containsKey(signed.id())) {
             return true;
         }
@@ -143,19 +155,25 @@ public final class VoidedSpends {
                 spend.payee().key(),
                 spend.partitionKey(),
                 spend.inputs(),
+                reversalHeight,
                 history.append(signed.encode())));
         return true;
     }
 
-    public void removeSpend(Hash spendId) {
+    /** Returns the removed entry, or null. Only {@link SpendRecords#unlistSpend} keeps the spend's annotation visible. */
+    @Nullable
+    Entry removeSpend(Hash spendId) {
         Entry entry = entriesBySpendId.remove(spendId);
         if (entry == null) {
-            return;
+            return null;
         }
         for (Input input : entry.inputs) {
             spendIdsByLock.computeIfPresent(input.lockId(), (_, spendIds) -> {
+                if (spendIds.size() == 1) {
+                    return spendIds.contains(spendId) ? null : spendIds;
+                }
                 spendIds.remove(spendId);
-                return spendIds.isEmpty() ? null : spendIds;
+                return spendIds;
             });
         }
         countsByMerchant.computeIfPresent(entry.merchant, (_, count) -> count > 1 ? count - 1 : null);
@@ -163,6 +181,7 @@ public final class VoidedSpends {
         if (listener != null) {
             listener.onRemoved(entry);
         }
+        return entry;
     }
 
     public void save(ByteWriter writer) {
@@ -175,9 +194,14 @@ public final class VoidedSpends {
 
     private void addEntry(Entry entry) {
         entriesBySpendId.put(entry.spendId, entry);
-        entry.inputs.forEach(input -> spendIdsByLock
-                .computeIfAbsent(input.lockId(), _ -> LinkedHashSet.newLinkedHashSet(1))
-                .add(entry.spendId));
+        for (Input input : entry.inputs) {
+            // Most locks have one spend, and its immutable set is one object instead of four.
+            spendIdsByLock.merge(input.lockId(), Set.of(entry.spendId), (spendIds, added) -> {
+                Set<Hash> merged = spendIds.size() == 1 ? new LinkedHashSet<>(spendIds) : spendIds;
+                merged.addAll(added);
+                return merged;
+            });
+        }
         countsByMerchant.merge(entry.merchant, 1, Integer::sum);
         countsByAcquirer.merge(entry.acquirerId, 1, Integer::sum);
         if (listener != null) {

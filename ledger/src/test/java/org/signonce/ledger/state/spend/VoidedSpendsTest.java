@@ -60,7 +60,7 @@ class VoidedSpendsTest {
         PublicKey merchant = keys.createKey().getPublicKey();
         acquirers.replaceKey(merchant, reversalKey, 0);
         int count = 0;
-        while (list.tryAddSpend(signSpend(merchant), reversalKey)) {
+        while (list.tryAddSpend(signSpend(merchant), reversalKey, 1)) {
             count++;
         }
         return count;
