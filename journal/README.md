@@ -271,6 +271,7 @@ and mark the entries that it supersedes.
 - [Wallets changed request IDs when they stored them](bugs/wallet-request-id-encoding.md)
 - [Wallets acted on a stale time or registry](bugs/wallet-stale-time-and-registry.md)
 - [A `returned` event was in a later batch than its release](bugs/returned-event-one-batch-late.md)
+- [A voided rival counted as the holder of a tap's coins](bugs/voided-rival-counted-as-holder.md)
 - [Wallets accepted a revoked node's certificate](bugs/wallets-accepted-revoked-nodes.md)
 - [A watchtower compared each statement with all others](bugs/watchtower-compared-all-statements.md)
 - [A watchtower forgot its votes at a restart](bugs/watchtower-forgets-votes.md). **Superseded in part** by [Every reported spend is compared with the ledger](decisions/comparing-votes-with-the-ledger.md)

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.gateway.ScriptedGuarantor.Behavior;
 import org.signonce.gateway.SourceMutant.Edit;
@@ -130,6 +131,38 @@ class ReturnDifferentialTest {
             // No release may combine the answers of two periods.
             fixture.guarantors.forEach(guarantor -> guarantor.behavior = Behavior.UNAVAILABLE);
             fixture.simulation.runFor(Duration.ofSeconds(6));
+        }
+
+        /** Each of two voided rivals has more than n - k votes, and only a third spend needs the silent operators' denials. */
+        void runVoidedRivals() {
+            // Spends that are held for good take the probes of their group.
+            for (int count = 0; count < 60; count++) {
+                Payment held = payers.getFirst().signPayment();
+                Payment holder = payers.getFirst().signConflict(held);
+                fixture.guarantors.forEach(guarantor -> guarantor.tryRecord(holder.spend()));
+                reversePayment(held, SettlementOutcome.State.VOIDED);
+            }
+            Tap tap = new Tap(payers.getFirst().signPayment());
+            Payment voidedRival = payers.getFirst().signConflict(tap.payment);
+            Payment unvoidedRival = payers.getFirst().signConflict(tap.payment);
+            List<Payment> votes = List.of(
+                    tap.payment, tap.payment, tap.payment, voidedRival, voidedRival, voidedRival, unvoidedRival);
+            IntStream.range(0, votes.size())
+                    .forEach(index -> fixture.guarantors
+                            .get(index)
+                            .tryRecord(votes.get(index).spend()));
+            reversePayment(tap.payment, SettlementOutcome.State.VOIDED);
+            fixture.simulation.runFor(deadline);
+            fixture.guarantors.subList(4, 6).forEach(guarantor -> guarantor.behavior = Behavior.SILENT);
+            reversePayment(voidedRival, SettlementOutcome.State.VOIDED);
+            fixture.simulation.runFor(deadline.multipliedBy(2));
+            compareCoins(tap);
+
+            fixture.guarantors.forEach(guarantor -> guarantor.behavior = Behavior.HONEST);
+            fixture.simulation.runFor(deadline);
+
+            tap.isConsumed = true;
+            compareCoins(tap);
         }
 
         private Set<Integer> drawOperators(boolean areAllHonest) {
@@ -252,6 +285,13 @@ class ReturnDifferentialTest {
     @MethodSource("listSeeds")
     void returnsMatchTheModel(long seed) {
         IntStream.range(0, PERIOD_COUNT).forEach(new Run(seed)::runPeriod);
+    }
+
+    /** These seeds have 5-of-7 and short batches. */
+    @ParameterizedTest
+    @ValueSource(longs = {4, 10, 16})
+    void voidedRivalDoesNotCountAsTheHolder(long seed) {
+        new Run(seed).runVoidedRivals();
     }
 
     @ParameterizedTest

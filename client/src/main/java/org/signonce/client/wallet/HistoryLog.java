@@ -137,7 +137,8 @@ final class HistoryLog {
 
     private void writeRecord(Key key, HistoryRecord record) {
         int format = record.isHeld() ? HOLD_FORMAT : ENTRY_FORMAT;
-        indexEntry(key, log.append(key.beginRecord(format).write(record).toByteArray()), record.isHeld() ? record : null);
+        indexEntry(
+                key, log.append(key.beginRecord(format).write(record).toByteArray()), record.isHeld() ? record : null);
         seal.scheduleUpdate();
     }
 
@@ -215,12 +216,14 @@ final class HistoryLog {
 
     /** Completes when all records are durable, and frees the space of evicted ones. */
     CompletableFuture<Void> commitRecords() {
-        long retainedPosition =
-                positionsByKey.size() == MAX_RECORDS ? positionsByKey.firstEntry().getValue() : 0;
+        long retainedPosition = positionsByKey.size() == MAX_RECORDS
+                ? positionsByKey.firstEntry().getValue()
+                : 0;
         while (!holdsByKey.isEmpty() && holdsByKey.firstEntry().getValue().position < retainedPosition) {
             Key key = holdsByKey.firstEntry().getKey();
             HistoryRecord record = holdsByKey.firstEntry().getValue().record;
-            long position = log.append(key.beginRecord(EVICTED_HOLD_FORMAT).write(record).toByteArray());
+            long position = log.append(
+                    key.beginRecord(EVICTED_HOLD_FORMAT).write(record).toByteArray());
             holdsByKey.putLast(key, new StoredHold(record, position));
         }
         CompletableFuture<Void> durable = new CompletableFuture<>();
@@ -237,7 +240,8 @@ final class HistoryLog {
         return sealed;
     }
 
-    private CompletableFuture<List<HistoryRecord>> readListed(List<Long> positions, int limit, List<HistoryRecord> listed) {
+    private CompletableFuture<List<HistoryRecord>> readListed(
+            List<Long> positions, int limit, List<HistoryRecord> listed) {
         int count = Math.min(positions.size(), Math.min(MAX_CONCURRENT_READS, limit - listed.size()));
         if (count == 0) {
             return CompletableFuture.completedFuture(listed);

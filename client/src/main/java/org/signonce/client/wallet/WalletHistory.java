@@ -69,7 +69,8 @@ record WalletHistory(WalletContext context) {
     CompletableFuture<?> forgetClosedHolds() {
         HistoryLog log = context.store().history;
         return updateRecords(log.listEvictedHolds())
-                .thenAccept(records -> records.stream().filter(record -> !record.isHeld()).forEach(log::forgetHold))
+                .thenAccept(records ->
+                        records.stream().filter(record -> !record.isHeld()).forEach(log::forgetHold))
                 .exceptionally(_ -> null);
     }
 

@@ -2,7 +2,6 @@ package org.signonce.gateway.reversal;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,18 +127,29 @@ final class ReleaseRound {
                                     index, reversed.payment().id()));
         }
 
-        /** Returns whether more than n - k statements name one other spend for the whole range, so that it cannot get k denials. */
+        /**
+         * Returns whether an unvoided spend has more than n - k statements for the whole range, so that it cannot get k denials. Statements
+         * do not show which spends are voided, so the ledger's refusal proves it only if no spend with fewer statements explains that too.
+         */
         private boolean isHeldByAnotherSpend(int rangeIndex, Hash reversedId) {
             Input range = item.request.listRanges().get(rangeIndex);
-            List<Hash> spendIds = answers.stream()
+            Map<Hash, List<Statement.Entry>> entriesBySpend = answers.stream()
                     .flatMap(answer -> answer.statements().get(rangeIndex).entries().stream())
-                    .filter(entry -> entry.start() <= range.offset() && entry.end() >= range.end())
-                    .map(Statement.Entry::spendId)
-                    .filter(spendId -> !spendId.equals(reversedId) && !spendId.equals(Statement.RELEASED))
-                    .toList();
-            return spendIds.stream()
-                    .anyMatch(spendId ->
-                            Collections.frequency(spendIds, spendId) > committee.size() - committee.threshold());
+                    .filter(entry -> !entry.spendId().equals(reversedId)
+                            && !entry.spendId().equals(Statement.RELEASED))
+                    .collect(Collectors.groupingBy(Statement.Entry::spendId));
+            boolean hasHolder = false;
+            for (List<Statement.Entry> entries : entriesBySpend.values()) {
+                long coveringCount = entries.stream()
+                        .filter(entry -> entry.start() <= range.offset() && entry.end() >= range.end())
+                        .count();
+                if (coveringCount > committee.size() - committee.threshold()) {
+                    hasHolder = true;
+                } else if (answers.size() - entries.size() < committee.threshold()) {
+                    return false;
+                }
+            }
+            return hasHolder;
         }
 
         void finish(ReleaseOutcome outcome) {
