@@ -21,8 +21,11 @@ public final class CommitteeLoad {
     /** The rest of a payment's time is for the variance, the other gateways and the reply. */
     private static final double USABLE_TIME_SHARE = 0.7;
 
-    /** A saturated event loop also delays the reply, and the latency varies more. */
-    private static final double SATURATED_TIME_SHARE = 0.45;
+    /**
+     * A saturated event loop also delays the reply, and the latency varies more. Its queues may then take this share of a payment's time, on
+     * top of the latency that distance causes. Without that addition, a distant committee would exceed the limit at any load.
+     */
+    private static final double SATURATED_QUEUEING_SHARE = 0.45;
 
     /** At a mean latency of this share of the deadline, payments begin to miss it. */
     private static final double LATE_SHARE = 0.8;
@@ -271,8 +274,11 @@ public final class CommitteeLoad {
         LatencyModel model = selectModel(nowMillis);
         long usableMillis =
                 nowMillis < tapsUntilMillis ? Math.min(remainingMillis, config.deadlineMillis()) : remainingMillis;
-        int limit = model.predictRunningCount(
-                (eventLoop.isSaturated(nowMillis) ? SATURATED_TIME_SHARE : USABLE_TIME_SHARE) * usableMillis);
+        double maxLatencyMillis = USABLE_TIME_SHARE * usableMillis;
+        if (eventLoop.isSaturated(nowMillis)) {
+            maxLatencyMillis = Math.min(maxLatencyMillis, (double) model.getMinLatencyMillis() + SATURATED_QUEUEING_SHARE * usableMillis);
+        }
+        int limit = model.predictRunningCount(maxLatencyMillis);
         // A batch that starts late holds the payments of a longer time.
         int maxBatchSize = Math.max(
                 Math.ceilDiv(limit, MIN_BATCHES),

@@ -49,6 +49,15 @@ final class LoadAdvisor {
     /** From this queueing delay the throughput is the capacity. The advice steers towards it, and so fails no payment. */
     private static final double TARGET_DELAY_MILLIS = 50;
 
+    /**
+     * The target while the throughput is below the one that this gateway has just carried, and the demand has not surged. The delay is then
+     * probably that of other work on the machine, such as a compiler, which fewer taps would not remove.
+     */
+    private static final double RECOVERY_TARGET_DELAY_MILLIS = 120;
+
+    /** Advice that lasts longer shows that the capacity has really fallen. */
+    private static final long MAX_RECOVERY_MILLIS = 20_000;
+
     /** An excess that outlasts this many periods of advice is not the load's. It then joins the base delay, a step in each period. */
     private static final int MAX_DRAIN_PERIODS = 15;
 
@@ -243,7 +252,11 @@ final class LoadAdvisor {
         baseDelayMillis = Math.min(
                 queueingDelayMillis,
                 baseDelayMillis + (excessPeriodCount > MAX_DRAIN_PERIODS ? BASE_DELAY_STEP_MILLIS : 0));
-        double excessDelayMillis = queueingDelayMillis - baseDelayMillis - TARGET_DELAY_MILLIS;
+        boolean isRecovering = throughput < usualDemand
+                && demand <= SURGE_FACTOR * usualDemand
+                && periodStartMillis - adviceStartMillis < MAX_RECOVERY_MILLIS;
+        double targetDelayMillis = isRecovering ? RECOVERY_TARGET_DELAY_MILLIS : TARGET_DELAY_MILLIS;
+        double excessDelayMillis = queueingDelayMillis - baseDelayMillis - targetDelayMillis;
         excessPeriodCount = !isFailing && excessDelayMillis > 0 ? excessPeriodCount + 1 : 0;
         double targetCount;
         if (isFailing || excessDelayMillis > 0) {
@@ -257,7 +270,7 @@ final class LoadAdvisor {
             targetCount =
                     (isFailing ? throughput : capacity) * (1 - Math.clamp(excessDelayMillis / DRAIN_MILLIS, 0, 0.5));
         } else {
-            double headroom = Math.min(1, -excessDelayMillis / TARGET_DELAY_MILLIS);
+            double headroom = Math.min(1, -excessDelayMillis / targetDelayMillis);
             // As in CUBIC (RFC 9438): the probe's lead becomes an overload for as long as the terminals lag.
             double minProbingShare = throughput > NEAR_SATURATION_FACTOR * saturatedThroughput
                     ? MIN_PROBING_SHARE

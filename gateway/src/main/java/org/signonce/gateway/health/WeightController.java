@@ -68,13 +68,15 @@ final class WeightController {
      * @param alternativeMillis the tail latency at the best gateway that could take the payments
      */
     void updateWeight(boolean isReady, long alternativeMillis) {
-        double tailMillis = isReady ? getTailLatencyMillis() : UNREADY_MILLIS;
+        double tailMillis = getTailLatencyMillis();
         double targetMillis = Math.max(SAFE_SHARE * deadlineMillis, (double) alternativeMillis);
         if (alternativeMillis >= HOPELESS_SHARE * deadlineMillis) {
             percent = Math.min(GatewayWeight.FULL_PERCENT, percent + FAST_INCREASE_PERCENT);
+        } else if (!isReady) {
+            percent = MIN_PERCENT;
         } else if (tailMillis <= targetMillis) {
             percent = Math.min(GatewayWeight.FULL_PERCENT, percent + INCREASE_PERCENT);
-        } else if (!isReady || sinceUpdate.computeTailMillis(1) > targetMillis) {
+        } else if (sinceUpdate.computeTailMillis(1) > targetMillis) {
             // Only new late taps lower the weight, or one short stall would do so in each update that remembers it.
             double factor = Math.clamp(targetMillis / tailMillis, MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR);
             percent = Math.max(MIN_PERCENT, (int) (factor * percent));

@@ -96,6 +96,27 @@ class CommitteeLoadTest {
         assertThat(batches.stream().allMatch(batch -> batch.size() == 100)).isEqualTo(startsAll);
     }
 
+    /** Distance causes 60 ms of the latency, and the rest does not fall with the number of payments, as when refusals keep the loop busy. */
+    @Test
+    void saturatedEventLoopKeepsStartingPaymentsThatFinishInTime() {
+        runBatch(10, 60);
+        List<List<Permit>> batches = new ArrayList<>();
+        for (int index = 0; index < 200; index++) {
+            eventLoop.recordWait(fixture.getNowMillis(), 13);
+            batches.add(selectPayments(createPermits(100, 277)).started());
+            fixture.runMillis(20);
+            if (index >= 3) {
+                batches.get(index - 3).forEach(permit -> load.recordQuorum(permit, fixture.getNowMillis()));
+            }
+            if (index >= 6) {
+                batches.get(index - 6).forEach(permit -> load.finishPayment(permit, fixture.getNowMillis()));
+            }
+        }
+
+        assertThat(eventLoop.isSaturated(fixture.getNowMillis())).isTrue();
+        assertThat(batches.subList(100, 200)).allMatch(batch -> batch.size() == 100);
+    }
+
     @Test
     void newerPaymentsStartWhereOlderOnesHaveTooLittleTime() {
         runBatch(100, 100);

@@ -132,6 +132,23 @@ class LoadAdvisorTest {
         assertThat(advisor.getAdmitPercent()).isEqualTo(100);
     }
 
+    /** A neighbor on the machine takes most of the CPU time for 5 s, and then causes a delay that varies around the usual target. */
+    @Test
+    void adviceEndsSoonAfterALossOfCapacityAlthoughSomeDelayRemains() {
+        capacity = CAPACITY / 20;
+        runPeriods(50, USUAL_RATE);
+        assertThat(advisor.getAdmitPercent()).isLessThan(20);
+        capacity = CAPACITY;
+
+        int periodCount = 0;
+        for (; periodCount < 300 && advisor.getAdmitPercent() < 100; periodCount++) {
+            constantDelayMillis = periodCount % 4 == 0 ? 70 : 35;
+            runPeriods(1, USUAL_RATE);
+        }
+
+        assertThat(periodCount).isLessThan(30);
+    }
+
     /** A terminal follows the advice only after one of its own taps has failed, so most take every tap. */
     @Test
     void adviceThatFewTerminalsFollowEndsWithTheQueue() {
