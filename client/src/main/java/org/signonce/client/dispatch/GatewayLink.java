@@ -41,6 +41,9 @@ final class GatewayLink {
 
     private static final int MIN_PROBED_PERCENT = 10;
 
+    /** Spreads the handshakes of a gateway's terminals over its warm-up, which takes about ten times {@link #MAX_PROBE_DELAY}. */
+    private static final double WARM_UP_PROBE_PROBABILITY = 0.15;
+
     /** From best to worst. */
     enum State {
         READY,
@@ -201,11 +204,15 @@ final class GatewayLink {
 
     /**
      * A probe of a paused gateway would time out and close the connection. One that is warming up has a low weight, and gets only the probe
-     * that opens the connection.
+     * that opens the connection, at a random time.
      */
     private boolean isProbeUseless() {
-        boolean isWarmingUp = state == State.DEGRADED && getWeightPercent() < MIN_PROBED_PERCENT;
-        return (isReportedSilent() || isWarmingUp) && !router.areAllDown();
+        if (getWeightPercent() >= MIN_PROBED_PERCENT || router.areAllDown()) {
+            return false;
+        }
+        return isReportedSilent()
+                || state == State.DEGRADED
+                || (state == State.DOWN && environment.getRandom().nextDouble() >= WARM_UP_PROBE_PROBABILITY);
     }
 
     private void scheduleRecovery(Duration delay) {

@@ -276,7 +276,8 @@ public final class CommitteeLoad {
                 nowMillis < tapsUntilMillis ? Math.min(remainingMillis, config.deadlineMillis()) : remainingMillis;
         double maxLatencyMillis = USABLE_TIME_SHARE * usableMillis;
         if (eventLoop.isSaturated(nowMillis)) {
-            maxLatencyMillis = Math.min(maxLatencyMillis, (double) model.getMinLatencyMillis() + SATURATED_QUEUEING_SHARE * usableMillis);
+            maxLatencyMillis = Math.min(
+                    maxLatencyMillis, (double) model.getMinLatencyMillis() + SATURATED_QUEUEING_SHARE * usableMillis);
         }
         int limit = model.predictRunningCount(maxLatencyMillis);
         // A batch that starts late holds the payments of a longer time.
