@@ -40,6 +40,10 @@ final class DeferredReturns {
         return size;
     }
 
+    boolean hasSpends(int partition) {
+        return !queuesByPartition.get(partition).isEmpty();
+    }
+
     /** Returns the used share of {@link #MAX_BYTES}. */
     double getFillRatio() {
         return (double) sizeBytes / MAX_BYTES;

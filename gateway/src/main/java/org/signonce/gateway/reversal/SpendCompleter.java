@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.gateway.admission.ReturnBudget;
-import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
 import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.api.ledger.VoidedSpendPage;
@@ -183,23 +182,18 @@ final class SpendCompleter implements CompletionRound.Listener {
     }
 
     private void updateBudget() {
-        long ageMillis = deferredSpends.getWaitMillis(environment.getMonotonicMillis());
-        double fillRatio = deferredSpends.getFillRatio();
-        int listedCount = 0;
-        for (VoidedSpendPoller poller : pollers) {
-            VoidedSpendPage page = poller.getLastPage();
-            fillRatio = Math.max(fillRatio, (double) page.listedCount() / ReturnMethods.MAX_LISTED_SPENDS);
-            if (page.hasBacklog()) {
-                ageMillis = Math.max(ageMillis, timing.getFirstLeaseMillis() + page.backlogMillis());
-                listedCount += page.listedCount();
-            }
-        }
+        var local = new ReturnBudget.Backlog(
+                deferredSpends.getSize() + awaitedSpends.size(),
+                deferredSpends.getWaitMillis(environment.getMonotonicMillis()),
+                deferredSpends.getFillRatio());
+        List<BacklogEstimator.PartitionList> lists = IntStream.range(0, pollers.size())
+                .mapToObj(partition -> new BacklogEstimator.PartitionList(
+                        pollers.get(partition).getLastPage(),
+                        pollers.get(partition).getWeight() == 1 || deferredSpends.hasSpends(partition)))
+                .toList();
         int groupSize = dependencies.groups().getMembership().members().size();
         budget.updateBacklog(
-                new ReturnBudget.Backlog(
-                        Math.max(deferredSpends.getSize() + awaitedSpends.size(), listedCount / groupSize),
-                        ageMillis,
-                        fillRatio),
+                new BacklogEstimator(timing).estimateBacklog(local, lists, groupSize),
                 streamFreshPages().anyMatch(VoidedSpendPage::isCongested));
     }
 

@@ -1,6 +1,7 @@
 package org.signonce.ledger.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.HashSet;
 import java.util.List;
@@ -154,6 +155,28 @@ class ReturnScheduleTest {
         }
 
         assertThat(schedule.getSize()).isZero();
+    }
+
+    /** One of two dead operators comes back. Its statement releases one spend, and the others still need the second operator. */
+    @Test
+    void releasableSpendAmongThousandsOfStuckOnesIsRetriedInTime() {
+        List<Hash> spendIds = addSpends(merchant, 1, 5_000);
+        spendIds.forEach(spendId -> schedule.recordFailure(spendId, CONTESTED, 1, 0));
+        var laterObstacle = new ReturnObstacle(
+                ReturnObstacle.Kind.CONTESTED, MemberSet.of(0).with(1));
+        Set<Hash> retriedIds = new HashSet<>();
+
+        for (long nowMillis = 0; nowMillis < 15_000; nowMillis += PROBE_INTERVAL_MILLIS) {
+            for (Hash spendId : takeSpends(1, nowMillis)) {
+                retriedIds.add(spendId);
+                schedule.recordFailure(spendId, laterObstacle, 1, nowMillis);
+            }
+        }
+
+        assertThat(retriedIds).hasSizeGreaterThan(300);
+        expectFailure(
+                "a race that becomes releasable waits behind those that stay stuck",
+                () -> assertThat(retriedIds.contains(spendIds.get(2_500))).isTrue());
     }
 
     /** In an overload, different operators answer each attempt. */
