@@ -514,6 +514,46 @@ paths:
                         reference: {$ref: "#/components/schemas/Hex", description: That of its row in the report.}
                         height: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
+  /v1/redemptions:
+    post:
+      operationId: submitRedemption
+      summary: Redeem available balance to a bank reference
+      description: >-
+        Needs the merchant's key, and the signature of the ledger operation `Redeem` by its account key. A `reference` redeems once.
+        After `insufficient_funds` this body stays refused, and the reference stays free for a body with another `nonce`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reference, amount, nonce, signature]
+              additionalProperties: false
+              properties:
+                reference: {$ref: "#/components/schemas/BankReference"}
+                amount: {$ref: "#/components/schemas/Amount"}
+                nonce: {type: string, pattern: "^[0-9a-fA-F]{16}$", description: "The operation's nonce: 8 random bytes."}
+                signature: {$ref: "#/components/schemas/Hex"}
+      responses:
+        "200":
+          description: The money is redeemed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Redemption"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getRedemption
+      summary: Look up a redemption
+      description: Needs the merchant's key. An unused reference gets `reference_not_found`.
+      parameters:
+        - {name: reference, in: query, required: true, schema: {$ref: "#/components/schemas/BankReference"}}
+      responses:
+        "200":
+          description: The merchant's redemption with this reference.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Redemption"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/offline-policy:
     get:
       operationId: getOfflinePolicy
@@ -994,6 +1034,18 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
   schemas:
+    BankReference: {type: string, maxLength: 140, pattern: "^[!-~]([ -~]*[!-~])?$", description: It is compared exactly.}
+    Redemption:
+      type: object
+      required: [id, reference, amount, height, ledger_time]
+      additionalProperties: false
+      properties:
+        id: {$ref: "#/components/schemas/Hex", description: The `reference` of its row in the settlement report.}
+        reference: {$ref: "#/components/schemas/BankReference"}
+        amount: {$ref: "#/components/schemas/Sum"}
+        height: {type: integer, format: int64}
+        ledger_time: {type: string, format: date-time}
+        repeated: {type: boolean, description: Whether a body with another nonce had redeemed it. A lookup omits it.}
     CaptureId: {type: string, pattern: "^[!-~]{1,64}$", description: "The caller's ID for this capture. It need not differ between holds."}
     CaptureAmount: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991, description: What the merchant receives. 0 cancels the hold.}
     Increments: {type: array, maxItems: 15, items: {type: string}, description: "The `id` of each increment. They pay in this order, after the hold."}
@@ -1296,7 +1348,7 @@ components:
                      hold_captured, hold_canceled, hold_expired, not_held, capture_id_reused, capture_limit_exceeded, wrong_wallet,
                      refund_id_reused, insufficient_funds, reversal_not_final, payment_id_required,
                      amount_limit_exceeded, acquirer_key_required, scope_required, unknown_merchant, request_id_reused,
-                     webhook_id_reused, webhook_not_found, limit_reached, tip_exists,
+                     webhook_id_reused, webhook_not_found, limit_reached, tip_exists, reference_reused, reference_not_found,
                      method_not_allowed, payment_id_ambiguous, order_reference_exists, payout_id_reused]
             message: {type: string}
             param: {type: [string, "null"], description: The offending field or header.}

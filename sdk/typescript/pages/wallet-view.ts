@@ -7,6 +7,7 @@ const ENTRY_LABELS: Record<HistoryEntry["kind"], [completed: string, otherwise: 
   received: ["Received", "Incoming transfer"],
   top_up: ["Topped up", "Top-up"],
   refund: ["Refund", "Refund"],
+  redemption: ["Paid out to a bank", "Payout to a bank"],
 };
 
 export function abbreviateKey(key: Hex): string {
@@ -23,7 +24,7 @@ export function sumAmounts(entries: readonly HistoryEntry[], getAmount = ({ amou
 
 function getSignedAmount({ kind, amount, hold, status }: HistoryEntry): bigint {
   const returnedAmount = status === "failed" ? 0n : (hold?.returnedAmount ?? 0n);
-  return kind === "payment" || kind === "sent" ? returnedAmount - amount : amount;
+  return kind === "payment" || kind === "sent" || kind === "redemption" ? returnedAmount - amount : amount;
 }
 
 export function formatDuration(seconds: number): string {

@@ -90,12 +90,15 @@ const REFUSALS = [
   "refund_id_reused",
 ] as const;
 
-export type LedgerOutcome = (typeof EFFECTS)[number] | (typeof REFUSALS)[number];
+const BANK_OUTCOME_IDS = { already_applied: 13, reference_reused: 85 } as const;
+const MAX_REFERENCE_LENGTH = 140;
+export type LedgerOutcome = (typeof EFFECTS)[number] | (typeof REFUSALS)[number] | keyof typeof BANK_OUTCOME_IDS;
 export type Decision = { outcome: LedgerOutcome; height: bigint };
 export type Operation =
   | { kind: "issue"; account: Hex; amount: bigint }
   | { kind: "transfer"; payee: Hex; amount: bigint }
   | { kind: "fund"; locks: readonly { terms: LockTerms; amount: bigint }[] }
+  | { kind: "redeem"; reference: string; amount: bigint }
   | { kind: "reclaim"; committeeId: number; lockId: Hex }
   | { kind: "reverse"; spend: Spend }
   | { kind: "registerReversalKey"; key: Hex }
@@ -108,18 +111,41 @@ export type SignedOperation = { body: OperationBody; signature: Hex };
 const OUTCOME_IDS = new Map<LedgerOutcome, number>([
   ...EFFECTS.map((name, index) => [name, 1 + index] as const),
   ...REFUSALS.map((name, index) => [name, FIRST_REFUSAL_ID + index] as const),
+  ...(Object.entries(BANK_OUTCOME_IDS) as [LedgerOutcome, number][]),
 ]);
 
 const outcomeCodec = transform(
   u8,
   (id): LedgerOutcome => {
-    const name = EFFECTS[id - 1] ?? REFUSALS[id - FIRST_REFUSAL_ID];
+    const name = [...OUTCOME_IDS].find(([, outcomeId]) => outcomeId === id)?.[0];
     requireValid(name !== undefined, `unknown ledger outcome ${id}`);
     return name;
   },
   (name) => OUTCOME_IDS.get(name) as number,
 );
 
+export const bankReferenceCodec = transform(
+  string,
+  (text) => text,
+  (text) => {
+    if (typeof text !== "string" || text.length > MAX_REFERENCE_LENGTH || !/^[!-~]([ -~]*[!-~])?$/.test(text)) {
+      throw new RangeError(
+        `reference must be 1 to ${MAX_REFERENCE_LENGTH} printable ASCII characters without a space at either end, got '${text}'`,
+      );
+    }
+    return text;
+  },
+);
+const supplyChangeCodec = struct({
+  kind: enumeration(0, ["mint", "redemption", "issue", "genesis_bond"]),
+  height: varint,
+  operationId: hashCodec,
+  signer: keyCodec,
+  account: keyCodec,
+  amount: varint,
+  reference: optional(bankReferenceCodec),
+});
+export type SupplyChange = ReturnType<typeof supplyChangeCodec.read>;
 const operationCodec = union<Operation>({
   issue: [1, struct({ account: keyCodec, amount: amountCodec })],
   transfer: [2, struct({ payee: keyCodec, amount: amountCodec })],
@@ -129,6 +155,7 @@ const operationCodec = union<Operation>({
   registerReversalKey: [9, struct({ key: keyCodec })],
   collectReturns: [18, struct({ committeeId: committeeIdCodec, lockId: hashCodec })],
   moveReturns: [19, struct({ committeeId: committeeIdCodec, payee: payeeCodec, amount: amountCodec })],
+  redeem: [21, struct({ reference: bankReferenceCodec, amount: amountCodec })],
   registerTransfer: [39, struct({ spend: spendCodec, provenLock: provenLockCodec })],
 });
 const operationBodyCodec = prefixed(
@@ -319,6 +346,11 @@ const METHODS = {
     request: struct({ owner: keyCodec, paymentId: paymentIdCodec }),
     response: spendCodec,
   },
+  getRedemption: {
+    id: 605,
+    request: struct({ account: keyCodec, reference: bankReferenceCodec }),
+    response: supplyChangeCodec,
+  },
   readFundings: {
     id: 359,
     request: movementQueryCodec,
@@ -378,6 +410,7 @@ function validateKeys(operation: Operation): Operation {
         })),
       };
     case "reclaim":
+    case "redeem":
     case "reverse":
     case "collectReturns":
     case "moveReturns":
@@ -509,6 +542,13 @@ export class Ledger {
     const { rulesVersion } = await this.#call(partition, METHODS.getPolicy, undefined);
     if (rulesVersion < REGISTRATION_RULES_VERSION) return undefined;
     return this.#call(partition, METHODS.getRegisteredTransfer, { owner, paymentId }).catch(ignoreNotFound);
+  }
+
+  /** Returns the redemption of the account with this bank reference, or `undefined`. */
+  getRedemption(accountKey: string, reference: string): Promise<SupplyChange | undefined> {
+    const account = normalizePublicKey(accountKey);
+    const partition = this.#network.getAccountPartition(account);
+    return this.#call(partition, METHODS.getRedemption, { account, reference }).catch(ignoreNotFound);
   }
 
   /** Returns the live locks. A lock may appear twice if another one closes between two pages. */

@@ -75,6 +75,7 @@ export type { WalletOptions } from "./wallet-context.js";
 export { WalletError } from "./wallet-error.js";
 export type { HistoryEntry, HistoryQuery } from "./wallet-history.js";
 export { generateRecoveryCode } from "./wallet-keys.js";
+export type { Redemption } from "./wallet-redemption.js";
 export type { RequestOptions } from "./wallet-requests.js";
 export type { WaitingRange } from "./wallet-state.js";
 export type { SweepResult } from "./wallet-sweep.js";

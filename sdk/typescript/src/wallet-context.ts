@@ -48,6 +48,8 @@ export class WalletContext {
   readonly usesWalletApi: boolean;
   readonly maxConsentMillis: number;
   readonly queues = new TaskQueues();
+  /** The amount of the redemption in progress. No automatic funding takes the account's money meanwhile. */
+  redeemingAmount = 0n;
   /** The committees of the registry that was read last. */
   knownCommittees: readonly Committee[];
   readonly #guarantors: GuarantorClient;

@@ -100,6 +100,7 @@ export class LockFunder {
       if (isDue) await this.queueReclaims([lockId]);
     }
     await this.#queueWithdrawals(statuses);
+    if (context.redeemingAmount > 0n) return;
     for (const [lockId, { amount, fallbackTimeMillis }] of [...state.relocks.entries]) {
       const isCredited =
         state.clock.timeMillis >= fallbackTimeMillis + (network.confirmationDepth + 3n) * network.batchIntervalMillis;

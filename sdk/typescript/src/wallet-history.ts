@@ -6,13 +6,13 @@ import type { Change, Store } from "./store.js";
 import { Table } from "./table.js";
 
 export const MAX_HISTORY_LENGTH = 10_000;
-const KINDS = ["payment", "sent", "received", "top_up", "refund"] as const;
+const KINDS = ["payment", "sent", "received", "top_up", "refund", "redemption"] as const;
 const STATUSES = ["pending", "completed", "failed"] as const;
 
 export type StoredEntry = {
   /** Counts up from 1. */
   index: number;
-  /** The spend ID of a payment or transfer, the lock ID of a top-up, or a hash for all refunds of one payment. */
+  /** The spend ID of a payment or transfer, the lock ID of a top-up, the operation ID of a redemption, or a hash for all refunds of one payment. */
   id: Hex;
   kind: (typeof KINDS)[number];
   /** A `failed` entry costs nothing: its money has returned or is returning. */
@@ -157,11 +157,12 @@ export class History {
     ];
   }
 
-  /** Adds the entry of a payment or transfer. A move to the owner's own lock has none. */
+  /** Adds the entry of a payment or transfer. A move to the owner's own lock or account has none. */
   addSpend(id: Hex, spend: Spend, status: StoredEntry["status"]): Change[] {
     const { inputs, owner, payee } = spend;
     const entry = { id, status, amount: sumAmounts(inputs) };
     if (payee.kind === "account") {
+      if (payee.account === owner && spend.paymentId.terminalId === 0n) return [];
       return [...this.addEntry({ ...entry, kind: "payment", counterparty: payee.account }), this.spends.set(id, spend)];
     }
     return payee.terms.owner === owner

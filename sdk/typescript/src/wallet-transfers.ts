@@ -6,6 +6,7 @@ import {
   type Committee,
   computeSpendId,
   type LockTerms,
+  type Payee,
   type Payment,
   type ProvenLock,
   type Spend,
@@ -100,16 +101,26 @@ export class TransferSender {
    * Returns `undefined` if `select`, which runs when no other spend is being signed, finds no inputs. A refusal is a gateway's and
    * proves nothing, because that gateway holds the signed spend. The result of `listOtherChanges` is stored with the spend.
    */
-  async sendInputs(
+  sendInputs(
     select: () => readonly Selection[] | undefined,
     terms: LockTerms,
+    listOtherChanges?: (spend: Spend) => Change[],
+    nonce?: Hex,
+  ) {
+    return this.sendToPayee(select, { kind: "lock", terms }, listOtherChanges, nonce);
+  }
+
+  /** Like `sendInputs`, also to the owner's account. */
+  async sendToPayee(
+    select: () => readonly Selection[] | undefined,
+    payee: Payee,
     listOtherChanges = (_: Spend): Change[] => [],
     nonce = generateHex(16),
   ) {
     const { state } = this.context;
     this.#sendingRecordKeys.add(nonce);
     try {
-      const payment = await this.spends.signTransfer(select, { kind: "lock", terms }, nonce, (signed) => [
+      const payment = await this.spends.signTransfer(select, payee, nonce, (signed) => [
         ...state.trackPayment(nonce, signed, "transfer"),
         ...listOtherChanges(signed.signedSpend.spend),
       ]);

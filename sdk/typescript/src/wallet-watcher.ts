@@ -72,8 +72,10 @@ export class WalletWatcher {
     const { context, wallet } = this;
     const { account } = await wallet.synchronize();
     for (const { id } of context.knownCommittees) void this.#watchCommittee(id);
-    if (this.options.locksAccount && account > 0n) {
-      await context.runLedgerTask(() => this.funder.lockAccountFunds(account));
+    if (this.options.locksAccount && account > 0n && context.redeemingAmount === 0n) {
+      await context.runLedgerTask(async () => {
+        if (context.redeemingAmount === 0n) await this.funder.lockAccountFunds(account);
+      });
       this.wake();
     }
     const balance = context.getBalance();

@@ -20,6 +20,7 @@ import {
   parseRecoveryCode,
 } from "./wallet-keys.js";
 import { releaseOverdueCoins } from "./wallet-recovery.js";
+import { type Redemption, redeemFunds } from "./wallet-redemption.js";
 import { Refresh } from "./wallet-refresh.js";
 import { recordRefunds } from "./wallet-refunds.js";
 import { renewLocks } from "./wallet-renewal.js";
@@ -193,6 +194,14 @@ export class Wallet {
    */
   async sweep(recipient: string, timeoutMillis = DEFAULT_SWEEP_TIMEOUT_MILLIS): Promise<SweepResult> {
     return sweepWallet(this.#transfers, recipient, new Deadline(timeoutMillis));
+  }
+
+  /**
+   * Destroys `amount` for the network's operator to pay out. It takes the account's money first. Coins of locks must reach the
+   * account, which takes until the end of the batch. All calls with one `reference` redeem once, on any device.
+   */
+  redeem(reference: string, amount: bigint): Promise<Redemption> {
+    return this.#wakeWatcherAfter(redeemFunds(this.#transfers, reference, amount));
   }
 
   /** Queues the return of each lock's unspent coins to the account at its fallback time. The locks stay spendable. */

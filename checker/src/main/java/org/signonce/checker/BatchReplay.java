@@ -132,6 +132,11 @@ final class BatchReplay {
                 issued += issue.amount();
                 accounts += issue.amount();
             }
+            case LedgerEntry.Mint mint -> issued += sendCredit(ACCOUNT_KIND, mint.account(), mint.amount());
+            case LedgerEntry.Redemption redemption -> {
+                issued -= redemption.amount();
+                accounts -= redemption.amount();
+            }
             case Transfer transfer -> accounts -= sendCredit(ACCOUNT_KIND, transfer.payee(), transfer.amount());
             case Funding funding -> applyFunding(funding);
             case BondPosting(var _, var payer, var operator, long amount) ->
@@ -178,6 +183,7 @@ final class BatchReplay {
                 sendRefund(spendId, payer, owner, -amount);
             case Claim claim -> receiveCredit(CLAIM_KIND ^ claim.payee().word0(), claim.spendId(), claim.amount());
             case ClaimCancellation _,
+                    LedgerEntry.MinterChange _,
                     Conviction _,
                     CommitteeRegistration _,
                     ClaimExtension _,

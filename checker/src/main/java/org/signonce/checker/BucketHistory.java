@@ -225,6 +225,8 @@ final class BucketHistory {
                 lock.isCertified = isCertified;
             }
             case Issue(var id, var account, long amount) -> addOperation(id, account, height, order, amount);
+            case LedgerEntry.Redemption(var id, var account, long amount, var _) ->
+                addOperation(id, account, height, order, -amount);
             case Transfer(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);
             case Funding(var id, var payer, long amount, var _) -> addOperation(id, payer, height, order, -amount);
             case BondPosting(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);

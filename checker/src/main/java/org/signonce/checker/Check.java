@@ -57,6 +57,10 @@ enum Check {
     HOLD_EXPIRED_LATE("holds"),
     ACQUIRER_CHANGED("acquirers"),
     ROTATION_UNAUTHORIZED("acquirers"),
+    MINTED_TWICE("bank"),
+    MINT_UNAUTHORIZED("bank"),
+    MINT_CAP_EXCEEDED("bank"),
+    REDEEMED_TWICE("bank"),
     INVALID_REQUEST_ACCEPTED("validity"),
 
     ACCEPTED_TWICE("exactly_once"),

@@ -39,11 +39,13 @@ record CheckContext(
 
     /** Runs once, after all records have been routed and before any owner is checked. */
     void replayNetworkEntries() {
+        var bank = new BankChecker(findings);
         networkEntries.forEachInOrder((entry, height) -> {
             // The shares of a claim payment depend on the bond before it.
             claims.applyEntry(entry, height);
             bonds.applyEntry(entry, height);
             policy.applyEntry(entry, height);
+            bank.applyEntry(entry, height);
         });
         claims.finishReplay(ledger.getLastHeight());
         acquirers.replayChanges();

@@ -183,6 +183,11 @@ final class EventRouter {
             case Reclaim reclaim -> routeToKey(reclaim.owner(), location);
             case LockCredit credit -> routeToKey(credit.lock().terms().owner(), location);
             case Issue issue -> routeToKey(issue.account(), location);
+            case LedgerEntry.Mint _, LedgerEntry.MinterChange _ -> routeToNetwork(location);
+            case LedgerEntry.Redemption redemption -> {
+                routeToKey(redemption.account(), location);
+                routeToNetwork(location);
+            }
             case Transfer transfer -> routeToKey(transfer.payer(), location);
             case Funding funding -> routeToKey(funding.payer(), location);
             case AccountCredit credit -> routeToKey(credit.account(), location);

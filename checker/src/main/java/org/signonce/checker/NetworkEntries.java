@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ObjLongConsumer;
 import org.signonce.checker.wire.LedgerEntry;
 
-/** The few ledger entries about bonds, claims and the policy, which concern no single owner. Thread-safe. */
+/** The ledger entries about bonds, claims, the policy and bank references, which concern no single owner. Thread-safe. */
 final class NetworkEntries {
     private record Position(long height, int partition, long order) {}
 

@@ -3,6 +3,7 @@ package org.signonce.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import org.signonce.cli.bank.BankCommand;
 import org.signonce.cli.cluster.AccessCommand;
 import org.signonce.cli.cluster.AccountCommand;
 import org.signonce.cli.cluster.AcquirerCommand;
@@ -13,6 +14,7 @@ import org.signonce.cli.cluster.ClusterCommand;
 import org.signonce.cli.cluster.CommitteeCommand;
 import org.signonce.cli.cluster.ConsoleCommand;
 import org.signonce.cli.cluster.KeysCommand;
+import org.signonce.cli.cluster.MinterCommand;
 import org.signonce.cli.cluster.NodeCommand;
 import org.signonce.cli.cluster.OperatorCommand;
 import org.signonce.cli.cluster.PolicyCommand;
@@ -56,6 +58,8 @@ import picocli.CommandLine.ScopeType;
             OperatorCommand.class,
             CommitteeCommand.class,
             AccountCommand.class,
+            MinterCommand.class,
+            BankCommand.class,
             BondCommand.class,
             PolicyCommand.class,
             AccessCommand.class,

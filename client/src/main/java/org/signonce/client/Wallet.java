@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.HistoryEntry;
 import org.signonce.client.wallet.Payout;
+import org.signonce.client.wallet.Redemption;
 import org.signonce.client.wallet.Sweep;
 import org.signonce.client.wallet.Transfer;
 import org.signonce.client.wallet.WalletAgent;
@@ -19,6 +20,7 @@ import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Challenge;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.ledger.BankReference;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.deferred.OfflinePayment;
@@ -173,6 +175,14 @@ public final class Wallet implements AutoCloseable {
      */
     public Sweep sweep(PublicKey recipient) {
         return loop.await(() -> agent.sweep(recipient));
+    }
+
+    /**
+     * Destroys {@code amount} for the network's operator to pay out. It takes the account's money first. Coins of locks must reach the
+     * account, which takes until the end of the batch. All calls with one {@code reference} redeem once, on any device.
+     */
+    public Redemption redeem(BankReference reference, long amount) {
+        return loop.await(() -> agent.redeem(reference, amount));
     }
 
     /** Returns up to {@code limit} entries, at most 10,000, newest first and without contacting the ledger. */

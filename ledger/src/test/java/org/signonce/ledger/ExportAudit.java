@@ -148,6 +148,17 @@ final class ExportAudit {
                 issuedTotal += amount;
                 bondTotal += amount;
             }
+            case 21 -> {
+                entry.skip(Hash.BYTES + 2 * PublicKey.BYTES);
+                issuedTotal += entry.readVarint();
+            }
+            case 22 -> {
+                entry.skip(Hash.BYTES);
+                PublicKey account = PublicKey.readFrom(entry);
+                long amount = entry.readVarint();
+                issuedTotal -= amount;
+                balances.merge(account, -amount, Long::sum);
+            }
             case 13 -> applyPartialPayment(entry);
             case 20 -> {
                 entry.readVarint();
@@ -183,7 +194,7 @@ final class ExportAudit {
                 entry.skip(tag == 34 ? PublicKey.BYTES : 2 * PublicKey.BYTES);
                 bondTotal += entry.readVarint();
             }
-            default -> assertThat(tag).isIn(6, 7, 15, 35, 36, 37, 38, 39, 42, 43, 44, 45, 46, 47, 48, 49, 52);
+            default -> assertThat(tag).isIn(6, 7, 15, 23, 35, 36, 37, 38, 39, 42, 43, 44, 45, 46, 47, 48, 49, 52);
         }
     }
 

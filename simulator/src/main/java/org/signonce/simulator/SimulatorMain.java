@@ -16,6 +16,8 @@ public final class SimulatorMain {
             GuarantorScenario::runSeed,
             "holds",
             NetworkSimulation::runHoldSeed,
+            "bank",
+            NetworkSimulation::runBankSeed,
             "network",
             NetworkSimulation::runSeed,
             "offline",

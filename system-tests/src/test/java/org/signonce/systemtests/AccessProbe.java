@@ -50,6 +50,8 @@ import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.ledger.AcquirerFeedMethods;
 import org.signonce.protocol.api.ledger.AcquirerFeedQuery;
+import org.signonce.protocol.api.ledger.BankMethods;
+import org.signonce.protocol.api.ledger.BankReference;
 import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
@@ -66,6 +68,7 @@ import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.api.ledger.RedemptionQuery;
 import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReturnMethods;
@@ -77,6 +80,7 @@ import org.signonce.protocol.api.ledger.SpendFeedCursor;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
 import org.signonce.protocol.api.ledger.SpendFeedPosition;
 import org.signonce.protocol.api.ledger.SpendFeedQuery;
+import org.signonce.protocol.api.ledger.SupplyQuery;
 import org.signonce.protocol.api.ledger.TransferQuery;
 import org.signonce.protocol.api.ledger.VoidedSpendQuery;
 import org.signonce.protocol.api.watchtower.FeedCursor;
@@ -291,6 +295,10 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_ACCOUNT_DETAILS, account);
         callMethod(LedgerMethods.GET_CLAIM_TOTALS, account);
         callMethod(LedgerMethods.GET_OWED_AMOUNT, account);
+        callMethod(BankMethods.GET_MINTERS, Empty.INSTANCE);
+        callMethod(BankMethods.GET_MINT, new BankReference("a"));
+        callMethod(BankMethods.GET_REDEMPTION, new RedemptionQuery(account, new BankReference("a")));
+        callMethod(BankMethods.READ_SUPPLY_CHANGES, new SupplyQuery(/* readsRedemptions= */ false, 0, 0, 10));
         callMethod(
                 LedgerMethods.READ_PAYMENT_FEED,
                 new PaymentFeedQuery(account, null, PaymentEvent.Position.createStartOfBatch(1), 10));

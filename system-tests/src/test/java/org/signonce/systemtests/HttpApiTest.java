@@ -202,6 +202,11 @@ class HttpApiTest {
                         BackOfficeTest.signPayout(
                                 CLUSTER, merchantKey, "a", wallets.getFirst().getPublicKey(), 3))
                 .requireSuccess();
+        // BankSystemTest checks the answers of these.
+        CLUSTER.issueFunds(merchantKey.getPublicKey(), 1);
+        post("/v1/redemptions", BankSystemTest.signRedemption(CLUSTER, merchantKey, "a", 1))
+                .requireSuccess();
+        get("/v1/redemptions?reference=a").requireSuccess();
         // OfflineGateSystemTest checks the answers of these.
         get("/v1/offline-policy").requireSuccess();
         get("/v1/double-spends").requireSuccess();

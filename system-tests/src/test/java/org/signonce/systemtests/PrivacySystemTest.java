@@ -102,6 +102,10 @@ class PrivacySystemTest {
                         "read_payment_feed",
                         "read_transfers",
                         "get_registered_transfer",
+                        "get_minters",
+                        "get_mint",
+                        "get_redemption",
+                        "read_supply_changes",
                         "get_notes",
                         "get_many_notes",
                         "read_acquirer_feed",
@@ -174,6 +178,7 @@ class PrivacySystemTest {
                 "/v1/holds/{id}/cancel", Map.of(),
                 "/v1/capture-batches",
                         Map.of("captures", List.of(Map.of("id", holdId, "capture_id", "a", "amount", 1)))));
+        bodiesByPath.put("/v1/redemptions", BankSystemTest.signRedemption(CLUSTER, merchant.key, "a", 5));
         bodiesByPath.put(
                 "/v1/tips",
                 Map.of("payment_id", payment.spend().paymentId().toString(), "amount", 280, "tip_amount", 7));

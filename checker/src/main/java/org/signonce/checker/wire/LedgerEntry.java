@@ -1,6 +1,7 @@
 package org.signonce.checker.wire;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,15 @@ public sealed interface LedgerEntry {
     record Settlement(SpendOutcome outcome, long voterMask, SpendFields spend) implements LedgerEntry {}
 
     record Issue(Bytes32 operationId, Bytes32 account, long amount) implements LedgerEntry {}
+
+    record Mint(Bytes32 operationId, Bytes32 minter, Bytes32 account, long amount, String reference)
+            implements LedgerEntry {}
+
+    record Redemption(Bytes32 operationId, Bytes32 account, long amount, String reference) implements LedgerEntry {}
+
+    /** The terms of {@code minter} from this entry on. */
+    record MinterChange(Bytes32 operationId, Bytes32 signer, Bytes32 minter, long cap, boolean isRevoked)
+            implements LedgerEntry {}
 
     record Transfer(Bytes32 operationId, Bytes32 payer, Bytes32 payee, long amount) implements LedgerEntry {}
 
@@ -189,6 +199,17 @@ public sealed interface LedgerEntry {
                         readAmount(in),
                         Wire.readIntVarint(in));
             case 20 -> new HoldClosure(HoldEnd.VALUES.get(in.get() - 1), readAmount(in), SpendFields.read(in, hasher));
+            case 21 ->
+                new Mint(
+                        Bytes32.readHash(in),
+                        Bytes32.readKey(in),
+                        Bytes32.readKey(in),
+                        readAmount(in),
+                        readReference(in));
+            case 22 -> new Redemption(Bytes32.readHash(in), Bytes32.readKey(in), readAmount(in), readReference(in));
+            case 23 ->
+                new MinterChange(
+                        Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in), in.get() == 1);
             case 24 -> readRelease(in);
             case 32 -> new AccountCredit(Bytes32.readKey(in), readAmount(in));
             case 33, 50 -> new LockCredit(LockFields.read(in, hasher), /* isCertified= */ tag == 50);
@@ -226,6 +247,10 @@ public sealed interface LedgerEntry {
 
     private static long readAmount(ByteBuffer in) {
         return Wire.readVarint(in);
+    }
+
+    private static String readReference(ByteBuffer in) {
+        return StandardCharsets.US_ASCII.decode(Wire.readBytes(in)).toString();
     }
 
     private static Claim readClaim(ByteBuffer in, boolean hasRank) {

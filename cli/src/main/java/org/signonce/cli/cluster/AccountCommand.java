@@ -5,7 +5,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
+import org.signonce.cli.common.RedemptionOptions;
+import org.signonce.client.Bank;
+import org.signonce.client.bank.BankResult;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
@@ -76,6 +80,27 @@ public final class AccountCommand {
             @Mixin CreditOptions credit)
             throws IOException {
         applyCredit(options, credit, new Operation.Transfer(credit.parseRecipient(), credit.amount), keyFile);
+    }
+
+    @Command(name = "redeem", description = "Redeem an account's money to a bank reference. It cannot be undone.")
+    void redeemFunds(
+            @Mixin NetworkOptions network,
+            @Option(names = "--key-file", paramLabel = "FILE", required = true, description = KEY_FILE_HELP)
+                    Path keyFile,
+            @Mixin RedemptionOptions options,
+            @Mixin Output output)
+            throws IOException {
+        Operation.Redeem redemption = options.createOperation();
+        try (Bank bank = Bank.connect(network.readNetwork(), KeyFiles.readSigningKey(keyFile))) {
+            BankResult result = bank.redeem(redemption.reference(), redemption.amount());
+            if (!result.isApplied()) {
+                throw RegistryClient.createRefusal(
+                        result.outcome(), "nothing was redeemed: " + result.refusalMessage());
+            }
+            output.printResult(
+                    Map.of("amount", redemption.amount(), "repeated", result.isRepeated()),
+                    options.describeSuccess(result.isRepeated()));
+        }
     }
 
     /** A null {@code keyFile} selects the issuer's key. */

@@ -21,6 +21,17 @@ public final class SelfCheckingKeys {
                 .orElseThrow();
     }
 
+    /** Refuses a key in which a typing error would be undetected, unless {@code skipsChecksum}. */
+    public static PublicKey parseRecipient(String hex, boolean skipsChecksum) {
+        PublicKey recipient = PublicKey.fromHex(hex);
+        if (!skipsChecksum && !hex.equals(recipient.toChecksummedHex()) && !isSelfChecking(recipient)) {
+            throw new IllegalArgumentException(
+                    "key %s has no checksum, so it may be mistyped; use the mixed-case form that its holder's command prints, or pass --no-checksum"
+                            .formatted(hex));
+        }
+        return recipient;
+    }
+
     public static boolean isSelfChecking(PublicKey key) {
         String hex = key.toString();
         int weightedSum = IntStream.range(0, hex.length())

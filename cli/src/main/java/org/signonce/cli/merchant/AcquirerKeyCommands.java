@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
+import org.signonce.cli.common.OutputFile;
 import org.signonce.client.api.AcquirerClient;
 import org.signonce.client.api.ApiClient;
 import org.signonce.cluster.KeyFiles;

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.IdConverter;
+import org.signonce.cli.common.OutputFile;
 import org.signonce.client.api.AcquirerClient;
 import org.signonce.client.api.AcquirerInfo;
 import org.signonce.client.api.ApiClient;

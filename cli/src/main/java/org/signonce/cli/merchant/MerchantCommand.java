@@ -11,6 +11,7 @@ import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
+import org.signonce.cli.common.OutputFile;
 import org.signonce.client.Ledger;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
@@ -45,6 +46,8 @@ import picocli.CommandLine.Option;
             WebhookCommands.OfMerchant.class,
             ReportCommand.class,
             PayoutCommand.class,
+            RedemptionCommands.Redeem.class,
+            RedemptionCommands.Lookup.class,
             CommitteesCommand.class,
             DoubleSpendsCommand.class,
             RevokeKeyCommand.class,

@@ -89,15 +89,7 @@ final class PayoutCommand extends ApiCommand {
     }
 
     private PublicKey parseRecipient(String hex) {
-        PublicKey recipient = PublicKey.fromHex(hex);
-        if (!skipsChecksum
-                && !hex.equals(recipient.toChecksummedHex())
-                && !SelfCheckingKeys.isSelfChecking(recipient)) {
-            throw new IllegalArgumentException(
-                    "key %s has no checksum, so it may be mistyped; use the mixed-case form that its holder's command prints, or pass --no-checksum"
-                            .formatted(hex));
-        }
-        return recipient;
+        return SelfCheckingKeys.parseRecipient(hex, skipsChecksum);
     }
 
     private PayoutBody signPayout(NetworkId networkId, SigningKey key, Map<PublicKey, Long> amounts) {

@@ -10,6 +10,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.IdConverter;
 import org.signonce.cli.common.Output;
+import org.signonce.cli.common.OutputFile;
 import org.signonce.client.api.AcquirerClient;
 import org.signonce.client.api.ApiClient;
 import org.signonce.client.api.RegistryChange;

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cli.common.CsvTable;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.CsvText;
 import org.signonce.protocol.InvisibleCharacters;

@@ -15,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.cli.common.OutputFile;
 import org.signonce.client.api.ApiClient;
 import org.signonce.runtime.config.AtomicFiles;
 import picocli.CommandLine.Command;

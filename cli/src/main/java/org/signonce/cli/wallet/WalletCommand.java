@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
             SignCommand.class,
             ProveCommand.class,
             SendCommand.class,
+            RedeemCommand.class,
             WalletCommand.ShowKey.class,
             WalletCommand.ShowBalance.class,
             HistoryCommand.class,

@@ -132,7 +132,7 @@ abstract class WalletSubcommand implements Callable<Integer> {
         } catch (WalletException exception) {
             boolean lacksFunds = switch (exception.getCode()) {
                 case INSUFFICIENT_FUNDS, FRAGMENTED_FUNDS, AWAITING_RECLAIM -> true;
-                case PAYMENT_ID_REUSED, REFUSED, NO_COMMITTEE, CONSENT_REFUSED -> false;
+                case PAYMENT_ID_REUSED, REFERENCE_REUSED, REFUSED, NO_COMMITTEE, CONSENT_REFUSED -> false;
             };
             if (!lacksFunds) {
                 throw exception;

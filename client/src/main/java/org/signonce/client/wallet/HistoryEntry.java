@@ -28,7 +28,9 @@ public record HistoryEntry(
         TRANSFER_RECEIVED,
         TOP_UP,
         /** A payment of which the merchant receives only what it captures. */
-        HOLD
+        HOLD,
+        /** Money that has left the network for a bank account. Its ID is that of the ledger operation. */
+        REDEMPTION
     }
 
     /** The names are stable, and the order is the disk format. */

@@ -74,10 +74,11 @@ record LockMaintainer(
     private long getTopUpAmount() {
         Balance balance = BalanceCalculator.computeBalance(context);
         long relockAmount = context.store().state.relockAmount;
+        long freeAmount = Math.max(0, balance.account() - context.store().state.redeemingAmount);
         if (balance.spendable() + balance.pending() < topUpThreshold) {
-            return balance.account();
+            return freeAmount;
         }
-        return balance.account() >= relockAmount ? relockAmount : 0;
+        return freeAmount >= relockAmount ? relockAmount : 0;
     }
 
     private CompletableFuture<Boolean> createLocks(RenewalPlanner planner, List<List<Input>> moves, LockTerms terms) {

@@ -47,7 +47,12 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
 
     /** Returns the inputs of the spends that together take every spendable coin. */
     List<List<Input>> listWholeLockInputs() {
-        return InputSelector.splitIntoSpends(listLocks(context.store().clock.ledgerTimeMillis()), Long.MAX_VALUE);
+        return splitIntoSpends(Long.MAX_VALUE);
+    }
+
+    /** Returns the inputs of the spends that together take up to {@code maxAmount}. */
+    List<List<Input>> splitIntoSpends(long maxAmount) {
+        return InputSelector.splitIntoSpends(listLocks(context.store().clock.ledgerTimeMillis()), maxAmount);
     }
 
     /** Runs {@code signer}: at once, unless background maintenance is about to make {@code amount} payable. */

@@ -14,6 +14,8 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.api.ledger.BankReference;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.deferred.OfflinePayment;
@@ -44,6 +46,7 @@ public final class WalletAgent {
     private final SpendableFunds funds;
     private final TransferService transfers;
     private final RestoreBarrier restoreBarrier;
+    private final Redeemer redeemer;
     private final long maxConsentMillis;
 
     private WalletAgent(Environment environment, NetworkDirectory directory, SigningKey key, WalletConfig config) {
@@ -75,6 +78,7 @@ public final class WalletAgent {
                 new LockMaintainer(context, config.topUpThreshold(), timer, refresher, funder, finder, signer, sender));
         funds = new SpendableFunds(context, refresher, maintenance);
         transfers = new TransferService(context, signer, requests, refresher, finder, sender, registry, funds);
+        redeemer = new Redeemer(context, refresher, maintenance, funds, signer, sender);
     }
 
     /** Recovers the wallet from its log, or creates the log, and, if so configured, starts its maintenance. */
@@ -154,6 +158,11 @@ public final class WalletAgent {
 
     public CompletableFuture<Sweep> sweep(PublicKey recipient) {
         return Futures.run(() -> new Sweeper(context, refresher, maintenance, transfers).sweep(recipient));
+    }
+
+    /** Destroys {@code amount} for the operator to pay out. All calls with one {@code reference} redeem once. */
+    public CompletableFuture<Redemption> redeem(BankReference reference, long amount) {
+        return Futures.run(() -> redeemer.redeemFunds(new Operation.Redeem(reference, amount)));
     }
 
     /** Returns the newest entries first, without contacting the ledger. */

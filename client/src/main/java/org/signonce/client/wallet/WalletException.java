@@ -19,7 +19,9 @@ public final class WalletException extends RuntimeException {
         /** The funds suffice, but are in locks that expired while the wallet was offline. {@link Balance#waits} says when they return. */
         AWAITING_RECLAIM,
         /** The wallet gives no consent to this offline invoice: its settings forbid any, or no lock with the funds lasts long enough. */
-        CONSENT_REFUSED
+        CONSENT_REFUSED,
+        /** The bank reference has redeemed another amount. */
+        REFERENCE_REUSED
     }
 
     private final Code code;

@@ -66,6 +66,9 @@ final class WalletState implements Encodable {
     /** The ledger time by which the account includes {@link #relockAmount}. */
     long relockTimeMillis;
 
+    /** The part of the account that no top-up may take, because a redemption needs it. It is not stored. */
+    long redeemingAmount;
+
     /** What the user's reclaims have returned, and {@link #accountBalance} does not include yet. */
     long withdrawnAmount;
 

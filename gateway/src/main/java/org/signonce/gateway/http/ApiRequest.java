@@ -32,6 +32,10 @@ record ApiRequest(ApiCaller caller, HttpRequest head, QueryStringDecoder uri, St
         return Parameters.parseQuery(uri, List.of(names));
     }
 
+    Parameters parseTextQuery(String... names) {
+        return Parameters.parseQuery(uri, List.of(names), /* parsesIntegers= */ false);
+    }
+
     /** Returns the merchant's account, or rejects a terminal's API key. */
     PublicKey requireMerchant() {
         if (!credential().isMerchantWide()) {

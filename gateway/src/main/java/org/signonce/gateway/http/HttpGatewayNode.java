@@ -108,6 +108,7 @@ public final class HttpGatewayNode implements Node {
         var accounts = new AccountHandlers(
                 environment, notes, gateway.createLedgerClient(environment, REPORT_RETRY_TIMEOUT), limiter);
         var payouts = new PayoutHandler(environment, networkId, ledger, notes, limiter);
+        var redemptions = new RedemptionHandler(directory.parameters(), ledger, limiter);
         var feed = new EventFeed(ledger, new LedgerEventSource(environment, ledger, gateway::getReversalKey));
         var deferred = new DeferredHandlers(networkId, gateway.getDeferredService());
         Router router = new HoldHandlers(networkId, submissions, gateway.getCaptureService())
@@ -128,6 +129,8 @@ public final class HttpGatewayNode implements Node {
                 .addRoute(HttpMethod.POST, "/v1/order-references", payments::prepareOrderReference)
                 .addRoute(HttpMethod.POST, "/v1/tips", payments::prepareTip)
                 .addRoute(HttpMethod.POST, "/v1/payouts", payouts::preparePayout)
+                .addRoute(HttpMethod.POST, "/v1/redemptions", redemptions::prepareRedemption)
+                .addRoute(HttpMethod.GET, "/v1/redemptions", redemptions::prepareLookup)
                 .addRoute(HttpMethod.GET, "/v1/committees", new CommitteeHandler(ledger, limiter)::prepareList)
                 .addRoute(
                         HttpMethod.GET,

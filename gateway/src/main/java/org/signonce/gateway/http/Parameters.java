@@ -82,6 +82,11 @@ final class Parameters {
 
     /** Treats decimal values as integers and all others as strings. */
     static Parameters parseQuery(QueryStringDecoder uri, List<String> names) {
+        return parseQuery(uri, names, /* parsesIntegers= */ true);
+    }
+
+    /** Without {@code parsesIntegers}, every value is a string, and keeps its leading zeros. */
+    static Parameters parseQuery(QueryStringDecoder uri, List<String> names, boolean parsesIntegers) {
         Map<String, List<String>> query;
         try {
             query = uri.parameters();
@@ -92,7 +97,7 @@ final class Parameters {
         query.forEach((name, values) -> {
             if (values.size() > 1) {
                 throw ApiException.ofInvalidParameter(name, "must be given at most once");
-            } else if (DECIMAL.matcher(values.getFirst()).matches()) {
+            } else if (parsesIntegers && DECIMAL.matcher(values.getFirst()).matches()) {
                 fields.put(name, new BigInteger(values.getFirst()));
             } else {
                 fields.put(name, values.getFirst());

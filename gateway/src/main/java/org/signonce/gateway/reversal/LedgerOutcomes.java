@@ -57,6 +57,10 @@ public final class LedgerOutcomes {
                     INVALID_TERMS,
                     ALREADY_REGISTERED,
                     UNKNOWN_OPERATOR,
+                    ALREADY_APPLIED,
+                    REFERENCE_REUSED,
+                    CAP_EXCEEDED,
+                    UNKNOWN_MINTER,
                     IRREVERSIBLE,
                     BOND_FROZEN,
                     INVALID_EVIDENCE -> UNAVAILABLE;

@@ -104,6 +104,10 @@ public final class CertificateSubmitter implements Outbox.Processor {
                     HOLD_CANCELED,
                     HOLD_EXPIRED,
                     NOT_HELD,
+                    ALREADY_APPLIED,
+                    REFERENCE_REUSED,
+                    CAP_EXCEEDED,
+                    UNKNOWN_MINTER,
                     CAPTURE_ID_REUSED,
                     REFUND_ID_REUSED -> false;
         };

@@ -53,6 +53,15 @@ public final class PartitionFacts implements LedgerFacts {
     }
 
     @Override
+    public boolean isMinter(PublicKey key) {
+        return Objects.requireNonNull(partition, "the partition is not recovered")
+                .getState()
+                .getSupply()
+                .getMinters()
+                .isActive(key);
+    }
+
+    @Override
     public boolean isAcquirerKey(PublicKey key, PublicKey account) {
         return getView().isAcquirerKey(key, account);
     }

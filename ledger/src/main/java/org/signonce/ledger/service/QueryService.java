@@ -20,6 +20,7 @@ import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.ledger.AcquirerFeedMethods;
+import org.signonce.protocol.api.ledger.BankMethods;
 import org.signonce.protocol.api.ledger.CoinUse;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -182,6 +183,11 @@ public final class QueryService {
                             ErrorCode.NOT_FOUND, "no transfer is registered with paymentId=" + query.paymentId())
                     : new CallResult.Success<>(spend);
         });
+        var supply = new SupplyQueries(partition);
+        serve(BankMethods.GET_MINTERS, _ -> supply.getMinters());
+        serve(BankMethods.GET_MINT, supply::getMint);
+        serve(BankMethods.GET_REDEMPTION, supply::getRedemption);
+        serve(BankMethods.READ_SUPPLY_CHANGES, supply::readChanges);
         serveAsync(LedgerMethods.EXPORT_BATCH, this::exportBatch);
 
         // Thousands of these polls end with one batch, and none reads history, so they bypass the query limits.

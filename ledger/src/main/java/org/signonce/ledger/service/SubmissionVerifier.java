@@ -209,6 +209,7 @@ final class SubmissionVerifier {
             case Operation.SetMinQuorumOverlap _, Operation.SetMinBond _, Operation.RevokeReversalKey _ -> true;
             // The operations of an acquirer wait for version 3 instead.
             case Operation.Issue _,
+                    Operation.BankOperation _,
                     Operation.Transfer _,
                     Operation.FundLocks _,
                     Operation.Reclaim _,

@@ -34,6 +34,7 @@ import org.signonce.ledger.state.reversal.Releases;
 import org.signonce.ledger.state.reversal.ReturnChecks;
 import org.signonce.ledger.state.reversal.Reversals;
 import org.signonce.ledger.state.spend.VoidedSpends;
+import org.signonce.ledger.state.supply.MoneySupply;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.LongTable;
@@ -77,6 +78,7 @@ public final class PartitionState {
     private final HistoryFile history;
     private final PartitionData data;
     private final Settlement settlement;
+    private final MoneySupply supply;
     private final OperationRunner operationRunner;
     private final Reversals reversals;
     private final Releases releases;
@@ -102,8 +104,9 @@ public final class PartitionState {
         refusals = new FinalRefusals(parameters, data, reversals);
         policy = new PolicyPublisher(data);
         migration = new RulesMigration(parameters.networkId(), data, history);
-        operationRunner = new OperationRunner(setup.routing(), data, reversals, policy);
-        prefetcher = new Prefetcher(parameters.networkId(), history, data, reversals, releases, holds);
+        supply = new MoneySupply(setup.routing(), data);
+        operationRunner = new OperationRunner(setup.routing(), data, reversals, policy, supply);
+        prefetcher = new Prefetcher(parameters.networkId(), history, data, reversals, releases, holds, supply.getLog());
         view = new PartitionView(setup, data, settlement, reversals, holds, this::getCreditedHeight);
     }
 
@@ -113,6 +116,10 @@ public final class PartitionState {
 
     public AdvanceQueue getAdvances() {
         return data.certifiedLocks().getAdvances();
+    }
+
+    public MoneySupply getSupply() {
+        return supply;
     }
 
     public FinalRefusals getRefusals() {
@@ -133,8 +140,7 @@ public final class PartitionState {
 
     /** See {@link UnfundedOperations}. */
     public List<SignedOperation> listUnfunded(List<SignedOperation> operations) {
-        return new UnfundedOperations(data, parameters.issuerKey(), operationRunner.getIssuableAmount())
-                .listUnfunded(operations);
+        return new UnfundedOperations(data, parameters.issuerKey(), supply).listUnfunded(operations);
     }
 
     public Rules getRules() {
@@ -154,7 +160,9 @@ public final class PartitionState {
      * once, so those wait until the registrations of the last earlier batch are applied.
      */
     public boolean awaitsRules(Operation operation) {
-        if (operation instanceof Operation.ReverseSigned || operation instanceof Operation.RegisterTransfer) {
+        if (operation instanceof Operation.BankOperation
+                || operation instanceof Operation.ReverseSigned
+                || operation instanceof Operation.RegisterTransfer) {
             return !data.batch().isVersion5();
         }
         boolean isActive = data.rules().isVersion3(getCreditedHeight() + 1);
@@ -331,7 +339,7 @@ public final class PartitionState {
     public void save(ByteWriter writer) {
         data.save(writer);
         settlement.save(writer);
-        operationRunner.save(writer);
+        supply.saveIssuedTotal(writer);
         getClosedBatch().save(writer);
         writer.write(new Command.ScheduleRules(4, data.rules().getFirstHeight(4)));
         data.acquirers().saveExtensionKeys(writer);
@@ -341,6 +349,7 @@ public final class PartitionState {
             data.voidedSpends().save(writer);
             data.bonds().saveEndedClaims(writer);
             holds.save(writer);
+            supply.saveBankState(writer);
         }
     }
 
@@ -352,7 +361,7 @@ public final class PartitionState {
     public void restore(ByteReader reader, int rulesVersion) {
         data.restore(reader, rulesVersion);
         settlement.restore(reader);
-        operationRunner.restore(reader);
+        supply.restoreIssuedTotal(reader);
         closedBatch = ClosedBatch.restore(reader, history);
         // A snapshot of an earlier release ends here. The head keeps its version, which a mirror of 0.3.0 checks.
         if (reader.getRemaining() > 0) {
@@ -366,6 +375,7 @@ public final class PartitionState {
             data.voidedSpends().restore(reader);
             data.bonds().restoreEndedClaims(reader);
             holds.restore(reader);
+            supply.restoreBankState(reader);
         }
     }
 
@@ -424,7 +434,7 @@ public final class PartitionState {
         OpenBatch.Closure closure = data.batch().close();
         // The constructor of Totals checks that value is conserved.
         Totals totals = new Totals(
-                operationRunner.getIssuedTotal(),
+                supply.getNetIssuedTotal(),
                 data.accounts().getBalanceTotal() + data.returns().getBalanceTotal() + holds.getHeldTotal(),
                 data.locks().getUnspentTotal() - data.certifiedLocks().getAdvancedAmount(close.height()),
                 data.bonds().getTotal(),
@@ -491,6 +501,11 @@ public final class PartitionState {
                 data.acquirers().replaceKey(account, key, data.rules().getGraceEndHeight(getClosedHeight()));
             case Credit.Registration(PublicKey key, Operation.RevokeReversalKey _) ->
                 data.acquirers().revokeKey(key);
+            case Credit.Registration(PublicKey _, Operation.MinterChange change) -> {
+                if (!isCoordinator()) {
+                    supply.getMinters().applyChange(change);
+                }
+            }
             case Credit.AcquirerChange change -> {
                 if (!isCoordinator()) {
                     data.acquirers().apply(change, getClosedHeight());

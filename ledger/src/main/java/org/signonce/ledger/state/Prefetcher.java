@@ -25,6 +25,7 @@ import org.signonce.ledger.state.reversal.Releases;
 import org.signonce.ledger.state.reversal.Reversals;
 import org.signonce.ledger.state.spend.SpendAnnotation;
 import org.signonce.ledger.state.spend.SpendRecords;
+import org.signonce.ledger.state.supply.SupplyLog;
 import org.signonce.ledger.store.HistoryFile;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.ledger.store.RowIndex;
@@ -37,6 +38,7 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.RedemptionQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.Hash;
@@ -59,6 +61,7 @@ final class Prefetcher {
     private final Reversals reversals;
     private final Releases releases;
     private final Holds holds;
+    private final SupplyLog supplyLog;
 
     Prefetcher(
             NetworkId networkId,
@@ -66,7 +69,9 @@ final class Prefetcher {
             PartitionData data,
             Reversals reversals,
             Releases releases,
-            Holds holds) {
+            Holds holds,
+            SupplyLog supplyLog) {
+        this.supplyLog = supplyLog;
         this.holds = holds;
         this.networkId = networkId;
         this.history = history;
@@ -153,6 +158,9 @@ final class Prefetcher {
         switch (signed.operation()) {
             case Operation.Reclaim reclaim -> data.locks().find(reclaim.lockId());
             case Operation.CollectReturns collection -> data.locks().find(collection.lockId());
+            case Operation.Mint mint -> supplyLog.findMint(mint.reference());
+            case Operation.Redeem redemption ->
+                supplyLog.findRedemption(new RedemptionQuery(signed.signer(), redemption.reference()));
             case Operation.AddNote note -> new Notes(networkId, data).prefetchNote(note);
             case Operation.RegisterTransfer registration ->
                 new RegisteredTransfers(networkId, index).findFirstTransfer(registration.spend());

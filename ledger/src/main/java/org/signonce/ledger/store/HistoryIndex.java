@@ -31,6 +31,7 @@ public final class HistoryIndex {
         VOIDED_INPUT(23),
         RETURNED_TAP(24),
         REGISTERED_TRANSFER(31),
+        SUPPLY_CHANGE(40),
         CLOSED_HOLD(28),
         EVIDENCE(4),
         REFUND(5),

@@ -20,6 +20,7 @@ import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.ledger.AcquirerFeedMethods;
 import org.signonce.protocol.api.ledger.AcquirerFeedQuery;
+import org.signonce.protocol.api.ledger.BankMethods;
 import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.FundsQuery;
@@ -32,6 +33,7 @@ import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
+import org.signonce.protocol.api.ledger.RedemptionQuery;
 import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReturnMethods;
@@ -63,6 +65,8 @@ public final class AccessTable {
 
     private static final Audience<Object> ISSUER = new Audience<>("issuer", (principal, _) -> principal.isIssuer());
     private static final Audience<Object> AUDITOR = new Audience<>("auditor", (principal, _) -> principal.isAuditor());
+    private static final Audience<Object> MINTER =
+            new Audience<>("minting key", (principal, _) -> principal.isMinter());
     private static final Audience<Object> ACQUIRER =
             new Audience<>("acquirer", (principal, _) -> principal.isAcquirer());
     private static final Audience<Object> WATCHTOWER =
@@ -142,6 +146,16 @@ public final class AccessTable {
                     restrictToHolder(LedgerMethods.WATCH_FUNDS, FundsQuery::owner),
                     restrictToHolder(LedgerMethods.READ_TRANSFERS, TransferQuery::owner),
                     restrictToHolder(LedgerMethods.GET_REGISTERED_TRANSFER, RegisteredTransferQuery::owner),
+                    restrict(BankMethods.GET_MINTERS, List.of(MINTER, AUDITOR)),
+                    restrict(BankMethods.GET_MINT, List.of(MINTER, AUDITOR)),
+                    restrict(BankMethods.READ_SUPPLY_CHANGES, List.of(MINTER, AUDITOR)),
+                    restrict(
+                            BankMethods.GET_REDEMPTION,
+                            List.of(
+                                    createHolderAudience(RedemptionQuery::account),
+                                    createAcquirerAudience(RedemptionQuery::account),
+                                    MINTER,
+                                    AUDITOR)),
                     restrictToHolder(LedgerMethods.READ_FUNDINGS, MovementQuery::account),
                     restrictToHolder(LedgerMethods.GET_OWED_AMOUNT, owner -> owner),
                     new AccessRule<>(
@@ -252,9 +266,11 @@ public final class AccessTable {
     }
 
     private static <Q, R> AccessRule<Q, R> restrictToAccount(Method<Q, R> method, Function<Q, PublicKey> account) {
-        var acquirer =
-                new Audience<Q>("its acquirer", (principal, request) -> principal.isAcquirerOf(account.apply(request)));
-        return restrict(method, List.of(createHolderAudience(account), acquirer, AUDITOR));
+        return restrict(method, List.of(createHolderAudience(account), createAcquirerAudience(account), AUDITOR));
+    }
+
+    private static <Q> Audience<Q> createAcquirerAudience(Function<Q, PublicKey> account) {
+        return new Audience<>("its acquirer", (principal, request) -> principal.isAcquirerOf(account.apply(request)));
     }
 
     private static <Q> Audience<Q> createHolderAudience(Function<Q, PublicKey> key) {

@@ -20,6 +20,9 @@ public interface Principal {
     /** True for a key with a grant, the issuer's key and a certificate of the ledger's organization. */
     boolean isAuditor();
 
+    /** True for a minting key that is not revoked. */
+    boolean isMinter();
+
     boolean isWatchtower();
 
     /** True for a gateway's certificate, and for the current reversal key of an acquirer that the issuer registered. */

@@ -489,6 +489,10 @@ public final class LedgerClient {
         caller.callOnce(partition, LedgerMethods.GET_OWED_AMOUNT, owner, DEBT_QUERY_TIMEOUT, callback);
     }
 
+    public BankQueries getBankQueries() {
+        return new BankQueries(routing, caller);
+    }
+
     public MerchantQueries getMerchantQueries() {
         return merchantQueries;
     }

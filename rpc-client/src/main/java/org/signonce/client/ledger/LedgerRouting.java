@@ -39,14 +39,19 @@ public record LedgerRouting(NetworkDirectory directory) {
         return switch (signed.operation()) {
             case Operation.Issue issue -> getAccountPartition(issue.account());
             case Operation.AddNote note -> getAccountPartition(note.account());
-            case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _, Operation.RegisterTransfer _ ->
-                getAccountPartition(signed.signer());
+            case Operation.Transfer _,
+                    Operation.Redeem _,
+                    Operation.FundLocks _,
+                    Operation.PostBond _,
+                    Operation.RegisterTransfer _ -> getAccountPartition(signed.signer());
             case Operation.Reclaim reclaim -> getLockPartition(reclaim.committeeId(), signed.signer());
             case Operation.CollectReturns collection -> getLockPartition(collection.committeeId(), signed.signer());
             case Operation.MoveReturns move -> getLockPartition(move.committeeId(), signed.signer());
             case Operation.Reversal reverse -> getSpendPartition(reverse.spend());
             case Operation.Refund refund -> getSpendPartition(refund.spend());
             case Operation.ReleaseBond _,
+                    Operation.Mint _,
+                    Operation.MinterChange _,
                     Operation.RegisterReversalKey _,
                     Operation.RevokeReversalKey _,
                     Operation.RegisterAcquirer _,

@@ -39,6 +39,11 @@ public interface LedgerFacts {
                         .findFirst());
     }
 
+    /** Returns whether {@code key} is a minting key that is not revoked. */
+    default boolean isMinter(PublicKey key) {
+        return false;
+    }
+
     /** Takes an identity key, or a current or earlier reversal key. */
     default @Nullable AcquirerStatus findAcquirer(PublicKey key) {
         return null;

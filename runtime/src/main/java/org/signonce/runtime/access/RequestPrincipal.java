@@ -64,6 +64,11 @@ record RequestPrincipal(
     }
 
     @Override
+    public boolean isMinter() {
+        return proof != null && facts.isMinter(proof.readerKey());
+    }
+
+    @Override
     public boolean isWatchtower() {
         return organization != null && policy.listWatchtowerNames().contains(organization);
     }

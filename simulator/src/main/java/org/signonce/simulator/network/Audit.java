@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -178,8 +179,8 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
                 .sum();
     }
 
-    /** Checks the hash chain, and that every batch conserves the issued value. */
-    void checkBatches(long firstFundedHeight) {
+    /** Checks the hash chain, and that every batch conserves the issued value. {@code bankAmounts} sums the mints and redemptions up to a height. */
+    void checkBatches(long firstFundedHeight, LongUnaryOperator bankAmounts) {
         long lastHeight = ledger.getSealedHeight();
         blockingLedger.awaitConfirmed(lastHeight);
         Hash previousHash = Hash.ZERO;
@@ -195,10 +196,10 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
             long held = totals.stream()
                     .mapToLong(total -> total.accounts() + total.locks() + total.bonds())
                     .sum();
+            long outstanding = blockingLedger.getIssuedAmount() + bankAmounts.applyAsLong(height);
             testbed.require(
-                    height < firstFundedHeight || held == blockingLedger.getIssuedAmount(),
-                    () -> "conservation: %d was issued, but a batch has totals %s"
-                            .formatted(blockingLedger.getIssuedAmount(), totals));
+                    height < firstFundedHeight || held == outstanding,
+                    () -> "conservation: %d is outstanding, but a batch has totals %s".formatted(outstanding, totals));
         }
     }
 }

@@ -39,6 +39,7 @@ public final class NetworkSimulation {
     private final AcquirerAdmin acquirer;
     private final Audit audit;
     private @Nullable Hotel hotel;
+    private @Nullable BankIntegration bank;
 
     private NetworkSimulation(Testbed testbed) {
         this.testbed = testbed;
@@ -83,6 +84,11 @@ public final class NetworkSimulation {
         return runModified(seed, testbed -> testbed.hasHotel = true);
     }
 
+    /** Like {@link #runSeed}, with mints and redemptions. */
+    public static Map<String, Long> runBankSeed(long seed) {
+        return runModified(seed, testbed -> testbed.hasBank = true);
+    }
+
     /** Like {@link #runSeed}, but first lets {@code modification} add observers or defects. */
     public static Map<String, Long> runModified(long seed, Consumer<Testbed> modification) {
         return runScenario(seed, NetworkScenario::draw, modification);
@@ -107,6 +113,7 @@ public final class NetworkSimulation {
         if (testbed.hasHotel) {
             hotel = new Hotel(testbed, votes, merchants.size(), returns::addFailedTap);
         }
+        bank = testbed.hasBank ? new BankIntegration(testbed, blockingLedger) : null;
         servers.start();
         fundAccounts();
         long firstFundedHeight = receipts.getSealedHeight();
@@ -128,7 +135,10 @@ public final class NetworkSimulation {
             hotel.checkHolds(blockingLedger);
         }
         audit.checkFunds(listAllMerchants(), shoppers, cheaterWallet);
-        audit.checkBatches(firstFundedHeight);
+        if (bank != null) {
+            bank.checkSupply();
+        }
+        audit.checkBatches(firstFundedHeight, bank == null ? _ -> 0 : bank::sumChanges);
         new PolicyCheck(testbed, blockingLedger).closeCommittees();
         testbed.counters.add("events", testbed.simulation.getEventCount());
         testbed.counters.add("simulated_seconds", testbed.simulation.getNowNanos() / 1_000_000_000);
@@ -166,6 +176,9 @@ public final class NetworkSimulation {
         returns.start();
         new RequestFuzzer(testbed).start();
         cheater.start();
+        if (bank != null) {
+            bank.startTraffic();
+        }
         if (hotel != null) {
             hotel.startTraffic(shoppers);
         }

@@ -20,6 +20,12 @@ enum Rule {
     EXTENDED_RESERVE,
     /** A hold closes once: as each final answer to a capture or cancellation has said, or else at its expiry. */
     HOLD_CLOSES_ONCE,
+    /** A bank reference mints once in the network, and redeems once for each account. */
+    BANK_REFERENCE_ONCE,
+    /** A minting key mints within its cap, and nothing after its revocation. */
+    MINT_AUTHORITY,
+    /** The statement lists exactly the mints and redemptions that have receipts, and they explain the outstanding money. */
+    MONEY_SUPPLY,
     /** A reversal cancels only the tap that it names. */
     NAMED_REVERSAL,
     /** Below 2k - n colluders, no gateway accepts a payment after the final answer to its reversal. */

@@ -63,6 +63,9 @@ public final class Testbed {
     /** Whether the run has a third merchant, whose taps are holds. */
     public boolean hasHotel;
 
+    /** Whether money enters and leaves by bank reference during the traffic. */
+    public boolean hasBank;
+
     /** If set, the watchtowers forget a vote after a second, as they do after 15 s at the peak rate. */
     boolean hasShortVoteRetention;
 

@@ -62,6 +62,7 @@ final class SampleCorpus {
     private void observeTestbed(Testbed testbed) {
         networkId = testbed.networkId;
         testbed.hasHotel = true;
+        testbed.hasBank = true;
         testbed.simulation.getNetwork().addObserver(this::recordMessage);
         testbed.simulation.schedule(
                 Duration.ofSeconds(20), () -> testbed.hosts.forEach(host -> recordFiles(host.machine.getDisk())));

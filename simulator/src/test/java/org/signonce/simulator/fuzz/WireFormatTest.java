@@ -87,6 +87,7 @@ class WireFormatTest {
         for (long seed = 0; seed < RECORDED_SEED_COUNT; seed++) {
             NetworkSimulation.runModified(seed, testbed -> {
                 testbed.hasHotel = true;
+                testbed.hasBank = true;
                 testbed.simulation.getNetwork().addObserver(message -> {
                     if (message.reply() instanceof CallResult.Success<byte[]>(byte[] response)
                             && response.length + message.request().body().length <= MAX_SAMPLE_BYTES

@@ -34,6 +34,7 @@ import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
+import org.signonce.protocol.api.ledger.BankMethods;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -48,6 +49,7 @@ import org.signonce.protocol.api.ledger.SettlementFeedPage;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
+import org.signonce.protocol.api.ledger.SupplyPage;
 import org.signonce.protocol.api.ledger.TreeReceipt;
 import org.signonce.protocol.api.ledger.VoidedSpendPage;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
@@ -118,6 +120,10 @@ class RuleMutationTest {
                         HONEST,
                         testbed -> approveWithoutEffect(testbed, Operation.RevokeReversalKey.class::isInstance));
             case HOLD_CLOSES_ONCE -> new Mutant(HONEST, RuleMutationTest::acknowledgeSecondCaptures);
+            case BANK_REFERENCE_ONCE ->
+                new Mutant(HONEST, testbed -> approveBankRefusals(testbed, Outcome.REFERENCE_REUSED));
+            case MINT_AUTHORITY -> new Mutant(HONEST, testbed -> approveBankRefusals(testbed, Outcome.CAP_EXCEEDED));
+            case MONEY_SUPPLY -> new Mutant(HONEST, RuleMutationTest::omitRedemptionsFromList);
             case NAMED_REVERSAL -> new Mutant(HONEST, RuleMutationTest::ignoreNamedTap);
             case FINAL_REVERSAL -> new Mutant(HONEST, RuleMutationTest::voteWithoutMarking);
             case VOIDED_SPEND_LIST -> new Mutant(HONEST, RuleMutationTest::keepReturnedSpendsListed);
@@ -224,6 +230,35 @@ class RuleMutationTest {
                                 ? SettlementOutcome.ofState(SettlementOutcome.State.CAPTURED)
                                 : outcome)
                         .toList());
+    }
+
+    private static void approveBankRefusals(Testbed testbed, Outcome refusal) {
+        testbed.hasBank = true;
+        rewriteResponses(
+                testbed,
+                LedgerMethods.SUBMIT_OPERATIONS,
+                receipt -> Receipt.sign(
+                        testbed.networkId,
+                        receipt.submissionHash(),
+                        receipt.decisions().stream()
+                                .map(decision -> decision.outcome() == refusal
+                                        ? new Decision(Outcome.APPLIED, decision.height())
+                                        : decision)
+                                .toList(),
+                        testbed.ledgerKey));
+    }
+
+    private static void omitRedemptionsFromList(Testbed testbed) {
+        testbed.hasBank = true;
+        rewriteResponses(
+                testbed,
+                BankMethods.READ_SUPPLY_CHANGES,
+                page -> new SupplyPage(
+                        page.changes().stream()
+                                .filter(change -> change.getSignedAmount() > 0)
+                                .toList(),
+                        page.nextIndex(),
+                        page.firstListedHeight()));
     }
 
     private static void keepReturnedSpendsListed(Testbed testbed) {

@@ -117,7 +117,7 @@ class WalletHistoryTest {
         long amount = entry.state() == State.COMPLETED ? entry.amount() - entry.refundedAmount() : 0;
         return switch (entry.kind()) {
             case TOP_UP, TRANSFER_RECEIVED -> amount;
-            case PAYMENT, HOLD, TRANSFER_SENT -> -amount;
+            case PAYMENT, HOLD, TRANSFER_SENT, REDEMPTION -> -amount;
         };
     }
 }

@@ -7,6 +7,7 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.HoldState;
+import org.signonce.protocol.api.ledger.Minter;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteWriter;
@@ -138,6 +139,24 @@ public final class Entries {
                 .writeVarint(state.getId())
                 .writeVarint(capturedAmount)
                 .write(spend);
+    }
+
+    public static Encodable encodeMint(Hash operationId, PublicKey minter, Operation.Mint mint) {
+        Encodable movement = encodeMovement(21, operationId, minter, mint.account(), mint.amount());
+        return writer -> writer.write(movement).write(mint.reference());
+    }
+
+    public static Encodable encodeRedemption(Hash operationId, PublicKey account, Operation.Redeem redemption) {
+        return writer -> writer.writeByte(22)
+                .write(operationId)
+                .write(account)
+                .writeVarint(redemption.amount())
+                .write(redemption.reference());
+    }
+
+    public static Encodable encodeMinterChange(Hash operationId, PublicKey signer, Minter minter) {
+        Encodable movement = encodeMovement(23, operationId, signer, minter.key(), minter.cap());
+        return writer -> writer.write(movement).writeBoolean(minter.isRevoked());
     }
 
     private static Encodable encodeMovement(int tag, Hash id, PublicKey source, PublicKey target, long amount) {

@@ -89,6 +89,7 @@ public final class FinalRefusals {
             case Operation.RegisterReversalKey _, Operation.RevokeReversalKey _, Operation.RotateReversalKey _ ->
                 List.of(signed.id());
             case Operation.Issue _,
+                    Operation.MinterChange _,
                     Operation.ReleaseBond _,
                     Operation.RegisterAcquirer _,
                     Operation.RegisterOperator _,
@@ -97,9 +98,13 @@ public final class FinalRefusals {
                     Operation.SetMinBond _,
                     Operation.SetMinQuorumOverlap _ ->
                 signed.signer().equals(parameters.issuerKey()) ? List.of(signed.id()) : List.of();
-            // OperationRunner stores the refusal of a debit.
-            case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _, Operation.MoveReturns _ ->
-                List.of();
+            // OperationRunner stores the refusal of a debit or a mint.
+            case Operation.Transfer _,
+                    Operation.Mint _,
+                    Operation.Redeem _,
+                    Operation.FundLocks _,
+                    Operation.PostBond _,
+                    Operation.MoveReturns _ -> List.of();
             // The first registration stays.
             case Operation.RegisterTransfer _ -> List.of();
             // Their senders repeat these until the lock or the reversal key has reached this partition.

@@ -20,6 +20,7 @@ import org.signonce.ledger.state.lock.LockTable;
 import org.signonce.ledger.state.lock.ReclaimQueue;
 import org.signonce.ledger.state.registry.RegistryReplica;
 import org.signonce.ledger.state.reversal.Reversals;
+import org.signonce.ledger.state.supply.MoneySupply;
 import org.signonce.ledger.store.HistoryIndex;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.LockTerms;
@@ -33,7 +34,6 @@ import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
-import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -41,7 +41,7 @@ import org.signonce.protocol.crypto.PublicKey;
 /** Authorizes and applies signed operations, each at most once. */
 public final class OperationRunner {
     private final NetworkParameters parameters;
-    private final long maxIssuedTotal;
+    private final MoneySupply supply;
     private final HistoryIndex historyIndex;
     private final OpenBatch batch;
     private final Accounts accounts;
@@ -58,12 +58,15 @@ public final class OperationRunner {
     private final PolicyPublisher policy;
     private final Rules rules;
     private final BatchArchive archive;
-    private long issuedTotal;
 
-    public OperationRunner(LedgerRouting routing, PartitionData data, Reversals reversals, PolicyPublisher policy) {
+    public OperationRunner(
+            LedgerRouting routing,
+            PartitionData data,
+            Reversals reversals,
+            PolicyPublisher policy,
+            MoneySupply supply) {
         parameters = routing.directory().parameters();
-        // Limiting each partition's share keeps every sum of balances within a long.
-        maxIssuedTotal = Long.MAX_VALUE / 2 / routing.getPartitionCount();
+        this.supply = supply;
         historyIndex = data.historyIndex();
         batch = data.batch();
         accounts = data.accounts();
@@ -80,14 +83,6 @@ public final class OperationRunner {
         archive = data.archive();
         this.reversals = reversals;
         this.policy = policy;
-    }
-
-    public long getIssuedTotal() {
-        return issuedTotal;
-    }
-
-    public long getIssuableAmount() {
-        return maxIssuedTotal - issuedTotal;
     }
 
     public Decision run(SignedOperation signed) {
@@ -120,7 +115,13 @@ public final class OperationRunner {
                 runOnce(signed, /* recordsRefusal= */ false, () -> acquirers.rotateKey(signer, rotation));
             case Operation.RegisterAcquirer registration ->
                 runAsIssuer(signed, () -> acquirers.registerAcquirer(signer, registration));
-            case Operation.Issue issue -> runAsIssuer(signed, () -> issue(signed, issue));
+            case Operation.Issue issue -> runAsIssuer(signed, () -> supply.issueMoney(signed, issue));
+            // A refused mint is recorded, or anyone could replay it once the key is registered or its cap is raised.
+            case Operation.Mint mint ->
+                runOnce(signed, /* recordsRefusal= */ true, () -> supply.mintMoney(signed, mint));
+            case Operation.Redeem redemption ->
+                runOnce(signed, /* recordsRefusal= */ true, () -> redeem(signed, redemption));
+            case Operation.MinterChange change -> runAsIssuer(signed, () -> supply.changeMinter(signed, change));
             case Operation.ReleaseBond(PublicKey operator)
             when batch.isVersion3() && signer.equals(operator) ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> releaseBond(signed, operator));
@@ -152,8 +153,7 @@ public final class OperationRunner {
 
     public void stakeGenesisBonds(long minBond) {
         for (PublicKey operator : registry.getGenesisOperators()) {
-            issuedTotal += minBond;
-            batch.addEntry(Entries.encodeGenesisBond(parameters.issuerKey(), operator, minBond));
+            supply.issueGenesisBond(operator, minBond);
             bonds.add(new Credit.BondPosting(operator, parameters.issuerKey(), minBond));
         }
         policy.setMinBond(minBond);
@@ -161,14 +161,6 @@ public final class OperationRunner {
 
     public void registerGenesisAcquirer(Operation.RegisterAcquirer registration) {
         acquirers.registerAcquirer(parameters.issuerKey(), registration);
-    }
-
-    public void save(ByteWriter writer) {
-        writer.writeVarint(issuedTotal);
-    }
-
-    public void restore(ByteReader reader) {
-        issuedTotal = reader.readVarint();
     }
 
     private Decision runOnce(SignedOperation signed, boolean recordsRefusal, Supplier<Outcome> action) {
@@ -214,18 +206,6 @@ public final class OperationRunner {
                 : batch.decide(Outcome.UNAUTHORIZED);
     }
 
-    private Outcome issue(SignedOperation signed, Operation.Issue issue) {
-        if (issue.amount() > getIssuableAmount()) {
-            return Outcome.LIMIT_EXCEEDED;
-        }
-        issuedTotal += issue.amount();
-        batch.addEntry(Entries.encodeIssue(signed.id(), issue.account(), issue.amount()));
-        batch.recordMovement(
-                issue.account(), AccountMovement.of(AccountMovement.Kind.ISSUE, issue.amount(), signed.id()));
-        accounts.credit(issue.account(), issue.amount());
-        return Outcome.APPLIED;
-    }
-
     private boolean tryDebitSigner(SignedOperation signed, AccountMovement.Kind kind, long amount) {
         boolean isDebited = accounts.tryDebit(signed.signer(), amount);
         if (isDebited) {
@@ -243,6 +223,15 @@ public final class OperationRunner {
                 transfer.payee(),
                 AccountMovement.of(AccountMovement.Kind.TRANSFER_RECEIVED, transfer.amount(), signed.id()));
         return Outcome.APPLIED;
+    }
+
+    private Outcome redeem(SignedOperation signed, Operation.Redeem redemption) {
+        return supply.redeemMoney(
+                signed,
+                redemption,
+                () -> tryDebitSigner(signed, AccountMovement.Kind.REDEMPTION, redemption.amount())
+                        ? Outcome.APPLIED
+                        : Outcome.INSUFFICIENT_FUNDS);
     }
 
     private Outcome fundLocks(SignedOperation signed, Operation.FundLocks funding) {

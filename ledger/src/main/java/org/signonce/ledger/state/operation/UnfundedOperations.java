@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.signonce.ledger.state.acquirer.Acquirers;
 import org.signonce.ledger.state.data.PartitionData;
+import org.signonce.ledger.state.supply.MoneySupply;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -13,15 +14,13 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /**
  * Recognizes the operations that the ledger may have to store although their signer has neither money nor the issuer's authority.
- *
- * @param issuableAmount what this partition can still issue
  */
-public record UnfundedOperations(PartitionData data, PublicKey issuerKey, long issuableAmount) {
-    /** An account has held money after an issue to it among {@code operations} that is within {@code issuableAmount}. */
+public record UnfundedOperations(PartitionData data, PublicKey issuerKey, MoneySupply supply) {
+    /** An account has held money after an issue to it among {@code operations} that is within what this partition can still issue. */
     public List<SignedOperation> listUnfunded(List<SignedOperation> operations) {
         Set<PublicKey> issuedAccounts = new HashSet<>();
         List<SignedOperation> unfunded = new ArrayList<>();
-        long remainingAmount = issuableAmount;
+        long remainingAmount = supply.getIssuableAmount();
         for (SignedOperation signed : operations) {
             if (signed.operation() instanceof Operation.Issue issue
                     && signed.signer().equals(issuerKey)) {
@@ -46,7 +45,8 @@ public record UnfundedOperations(PartitionData data, PublicKey issuerKey, long i
             return false;
         }
         return switch (signed.operation()) {
-            case Operation.Transfer _, Operation.FundLocks _, Operation.PostBond _ ->
+            case Operation.Mint _ -> !supply.getMinters().isActive(signer);
+            case Operation.Transfer _, Operation.Redeem _, Operation.FundLocks _, Operation.PostBond _ ->
                 !hasHeldMoney(signer, issuedAccounts);
             case Operation.MoveReturns move -> !data.returns().isCollecting(signer, move.committeeId());
             case Operation.AddNote note -> !hasHeldMoney(note.account(), issuedAccounts);
@@ -67,6 +67,7 @@ public record UnfundedOperations(PartitionData data, PublicKey issuerKey, long i
                     Operation.Refund _,
                     Operation.ReleaseBond _,
                     Operation.Issue _,
+                    Operation.MinterChange _,
                     Operation.RegisterAcquirer _,
                     Operation.RegisterOperator _,
                     Operation.RegisterCommittee _,

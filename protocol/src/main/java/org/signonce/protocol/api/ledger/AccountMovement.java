@@ -39,7 +39,8 @@ public record AccountMovement(
         /** A payment that overlaps settled coins. The amount is what its locks paid; the rest is a claim. */
         CLAIMED_PAYMENT(true),
         /** The captured part of a hold. */
-        CAPTURE(true);
+        CAPTURE(true),
+        REDEMPTION(false);
 
         private static final List<Kind> BY_ID = List.of(values());
 

@@ -50,6 +50,10 @@ public sealed interface Operation extends Encodable {
             case RevokeReversalKey.TAG -> new RevokeReversalKey();
             case RegisterAcquirer.TAG -> new RegisterAcquirer(PublicKey.readFrom(reader), PublicKey.readFrom(reader));
             case RotateReversalKey.TAG -> new RotateReversalKey(PublicKey.readFrom(reader), PublicKey.readFrom(reader));
+            case Mint.TAG -> new Mint(BankReference.readFrom(reader), PublicKey.readFrom(reader), reader.readVarint());
+            case Redeem.TAG -> new Redeem(BankReference.readFrom(reader), reader.readVarint());
+            case SetMinter.TAG -> new SetMinter(PublicKey.readFrom(reader), reader.readVarint());
+            case RevokeMinter.TAG -> new RevokeMinter(PublicKey.readFrom(reader));
             default -> throw new DecodeException("unknown operation tag " + tag);
         };
     }
@@ -65,6 +69,66 @@ public sealed interface Operation extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).write(account).writeVarint(amount);
+        }
+    }
+
+    /** An operation about money that enters or leaves by bank reference. It needs rules version 5. */
+    sealed interface BankOperation extends Operation {}
+
+    /** Creates money that reaches {@code account} at the end of the batch, once for each {@code reference}. A minting key signs. */
+    record Mint(BankReference reference, PublicKey account, long amount) implements BankOperation {
+        private static final int TAG = 20;
+
+        public Mint {
+            Arguments.requirePositive("amount", amount);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(reference).write(account).writeVarint(amount);
+        }
+    }
+
+    /** Destroys available balance of the signer's account, once for each {@code reference} of that account. */
+    record Redeem(BankReference reference, long amount) implements BankOperation {
+        private static final int TAG = 21;
+
+        public Redeem {
+            Arguments.requirePositive("amount", amount);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(reference).writeVarint(amount);
+        }
+    }
+
+    /** A change of a minting key, which applies to the next mint. The issuer signs. */
+    sealed interface MinterChange extends BankOperation {
+        PublicKey key();
+    }
+
+    /** Registers a minting key, or changes the {@code cap} on the sum of all its mints. */
+    record SetMinter(PublicKey key, long cap) implements MinterChange {
+        private static final int TAG = 22;
+
+        public SetMinter {
+            Arguments.requireNonNegative("cap", cap);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(key).writeVarint(cap);
+        }
+    }
+
+    /** Permanently ends the authority of a minting key. Its references stay used. */
+    record RevokeMinter(PublicKey key) implements MinterChange {
+        private static final int TAG = 23;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(key);
         }
     }
 

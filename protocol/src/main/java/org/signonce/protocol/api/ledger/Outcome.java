@@ -31,6 +31,8 @@ public enum Outcome implements Encodable {
     PARTLY_APPLIED(9),
     /** A cancellation found that the hold had expired, and canceled any open increments. */
     ALREADY_EXPIRED(12),
+    /** An earlier mint or redemption has this bank reference, account and amount. This one moved nothing. */
+    ALREADY_APPLIED(13),
 
     /** A lock was reclaimed before the certificate arrived. */
     LOCK_RECLAIMED(32),
@@ -71,7 +73,13 @@ public enum Outcome implements Encodable {
     /** The certificate of the hold became a claim, or settled before rules version 5. */
     NOT_HELD(76),
     /** The hold has a capture with the same ID and another amount or other taps. */
-    CAPTURE_ID_REUSED(84);
+    CAPTURE_ID_REUSED(84),
+    /** An earlier mint or redemption has this bank reference, and another account or amount. */
+    REFERENCE_REUSED(85),
+    /** The mint exceeds what remains of its key's cap. */
+    CAP_EXCEEDED(86),
+    /** A revocation names a key that is no minting key. */
+    UNKNOWN_MINTER(87);
 
     private static final int FIRST_REFUSAL_ID = 32;
     private static final List<Outcome> VALUES = List.of(values());
@@ -145,6 +153,10 @@ public enum Outcome implements Encodable {
                     BOND_FROZEN,
                     INVALID_EVIDENCE,
                     ALREADY_EXPIRED,
+                    ALREADY_APPLIED,
+                    REFERENCE_REUSED,
+                    CAP_EXCEEDED,
+                    UNKNOWN_MINTER,
                     HOLD_CAPTURED,
                     HOLD_CANCELED,
                     HOLD_EXPIRED,

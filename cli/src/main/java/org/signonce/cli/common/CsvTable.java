@@ -1,4 +1,4 @@
-package org.signonce.cli.merchant;
+package org.signonce.cli.common;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MappingIterator;
@@ -14,11 +14,11 @@ import org.signonce.protocol.InvisibleCharacters;
 import org.signonce.runtime.config.AtomicFiles;
 
 /** The rows of a UTF-8 CSV file that is separated by commas, semicolons or tabs. Cells have no surrounding white space. */
-record CsvTable(Path file, List<List<String>> rows, int headerIndex) {
+public record CsvTable(Path file, List<List<String>> rows, int headerIndex) {
     private static final String SEPARATORS = ",;\t";
 
     /** Takes the first separator that gives a row for which {@code isHeader} holds. {@code expectedHeader} describes that row. */
-    static CsvTable read(Path file, String expectedHeader, Predicate<List<String>> isHeader) throws IOException {
+    public static CsvTable read(Path file, String expectedHeader, Predicate<List<String>> isHeader) throws IOException {
         String text = AtomicFiles.readPublic(file);
         for (int index = 0; index < SEPARATORS.length(); index++) {
             List<List<String>> rows = new ArrayList<>();
@@ -36,11 +36,11 @@ record CsvTable(Path file, List<List<String>> rows, int headerIndex) {
         throw new IllegalArgumentException(file + " must be a UTF-8 CSV file with " + expectedHeader);
     }
 
-    List<String> getHeader() {
+    public List<String> getHeader() {
         return rows.get(headerIndex);
     }
 
-    IllegalArgumentException createRowError(int rowIndex, String cause) {
+    public IllegalArgumentException createRowError(int rowIndex, String cause) {
         return new IllegalArgumentException("%s, row %d: %s".formatted(file, rowIndex + 1, cause));
     }
 

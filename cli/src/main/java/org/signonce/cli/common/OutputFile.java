@@ -1,4 +1,4 @@
-package org.signonce.cli.merchant;
+package org.signonce.cli.common;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,11 +9,12 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.signonce.cluster.KeyFiles;
 
-/** The files that the merchant commands write under a name of the user's choice. Each replaces only a file of its own kind. */
-enum OutputFile {
+/** The files that commands write under a name of the user's choice. Each replaces only a file of its own kind. */
+public enum OutputFile {
     API_KEY("an API key", "soa?1_"),
     CA_CERTIFICATE("a certificate", "-----BEGIN CERTIFICATE-----"),
     REPORT("a settlement report", "\\W*type\\W+height\\W"),
+    BANK_STATEMENT("a bank statement", "\\W*(type\\W+amount\\W+total|supply_changes)\\W"),
     REGISTRY_LIST("a list of merchants or terminals that a command wrote", "\"merchant\",\"reference\",\"name\","),
     REGISTRY_KEYS("a list of API keys that a command wrote", "\"api_key\",\"merchant\",");
 
@@ -28,7 +29,7 @@ enum OutputFile {
     }
 
     /** Throws unless {@code file} is missing, empty or of this kind. */
-    void requireReplaceable(Path file) throws IOException {
+    public void requireReplaceable(Path file) throws IOException {
         KeyFiles.requireNoSecret(file);
         if (Files.exists(file) && !(Files.isRegularFile(file) && hasPrefix(file))) {
             throw new FileAlreadyExistsException(
