@@ -19,6 +19,7 @@ and mark the entries that it supersedes.
 - [One acquirer for each account](decisions/acquirer-identity.md)
 - [One admission rule](decisions/admission-rule.md). **Superseded in part** by [Refusing only for a queue](decisions/refusing-only-for-a-queue.md)
 - [Money in and out by bank reference](decisions/bank-money.md)
+- [The largest lock](decisions/largest-lock.md)
 - [Refusing only for a queue](decisions/refusing-only-for-a-queue.md)
 - [The acquirer's API and its replicated table](decisions/acquirer-api.md)
 - [Ask all operators, or ask a quorum and hedge](decisions/ask-all-or-hedge.md). **Superseded in part** by [Committees of 30 to 64](decisions/wide-committees.md) and by [Hedging after the other operators have answered](decisions/hedge-after-the-others.md)

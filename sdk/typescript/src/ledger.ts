@@ -53,6 +53,8 @@ const REGISTRATION_RULES_VERSION = 5n;
 const ATTEMPT_TIMEOUT_MILLIS = 10_000;
 const DEBT_QUERY_TIMEOUT_MILLIS = 1_000;
 const STATUS_POLL_MILLIS = 5_000;
+export const NO_LOCK_LIMIT = VARINT_LIMIT - 1n;
+export const MAX_FUNDED_LOCKS = 1024;
 export const MAX_KNOWN_LOCKS = 4096;
 export const MAX_NEW_LOCKS = 64;
 const MAX_QUERY_SPENDS = 64;
@@ -149,7 +151,7 @@ export type SupplyChange = ReturnType<typeof supplyChangeCodec.read>;
 const operationCodec = union<Operation>({
   issue: [1, struct({ account: keyCodec, amount: amountCodec })],
   transfer: [2, struct({ payee: keyCodec, amount: amountCodec })],
-  fund: [3, struct({ locks: list(struct({ terms: lockTermsCodec, amount: amountCodec }), 1024) })],
+  fund: [3, struct({ locks: list(struct({ terms: lockTermsCodec, amount: amountCodec }), MAX_FUNDED_LOCKS) })],
   reclaim: [4, struct({ committeeId: committeeIdCodec, lockId: hashCodec })],
   reverse: [5, struct({ spend: spendCodec })],
   registerReversalKey: [9, struct({ key: keyCodec })],
@@ -346,6 +348,7 @@ const METHODS = {
     request: struct({ owner: keyCodec, paymentId: paymentIdCodec }),
     response: spendCodec,
   },
+  getLockLimit: { id: 607, request: empty, response: varint },
   getRedemption: {
     id: 605,
     request: struct({ account: keyCodec, reference: bankReferenceCodec }),
@@ -382,6 +385,13 @@ export function sumIntervals(intervals: readonly Interval[]): bigint {
 export function splitIntoChunks<T>(items: readonly T[], chunkSize: number): T[][] {
   const chunkCount = Math.ceil(items.length / chunkSize);
   return Array.from({ length: chunkCount }, (_, index) => items.slice(index * chunkSize, (index + 1) * chunkSize));
+}
+
+/** Returns full locks, and then one with the rest. The caller bounds their number. */
+export function splitAmount(amount: bigint, maxLockAmount: bigint): bigint[] {
+  const amounts: bigint[] = [];
+  for (let rest = amount; rest > 0n; rest -= maxLockAmount) amounts.push(rest < maxLockAmount ? rest : maxLockAmount);
+  return amounts;
 }
 
 export function computeOperationId(networkId: Hex, body: OperationBody): Hex {
@@ -613,6 +623,20 @@ export class Ledger {
   /** Returns all committees, including those registered after genesis, and evidence against each convicted operator. */
   getRegistry(timeoutMillis?: number) {
     return this.#call(this.#network.getRegistryPartition(), METHODS.getRegistry, undefined, 0, timeoutMillis);
+  }
+
+  /** Returns the amount of the largest new lock. A ledger of release 0.4.0 lacks the method, and has no limit. */
+  async getMaxLockAmount(timeoutMillis = this.#timeoutMillis): Promise<bigint> {
+    const partition = this.#network.getRegistryPartition();
+    const deadline = new Deadline(timeoutMillis);
+    return retryUntil("the largest lock", deadline, () =>
+      this.#transport
+        .call(partition, METHODS.getLockLimit, undefined, Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS))
+        .catch((error) => {
+          if (error instanceof CallError && error.code === "UNKNOWN_METHOD") return NO_LOCK_LIMIT;
+          throw error;
+        }),
+    );
   }
 
   /** Returns the current addresses, CA and revocations of each operator that has changed them. */

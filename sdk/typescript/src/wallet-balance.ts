@@ -140,7 +140,14 @@ export function hasUntrackedCoins(state: WalletState): boolean {
 /** A lock can pay while its fallback time is after `minFallbackTimeMillis`. */
 export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint): Balance {
   const { available, reserved, incoming, owed, waitingRanges } = state.getSummary();
-  const fundedLocks = [...state.fundings.entries.keys()].flatMap((id) => state.locks.entries.get(id)?.lock ?? []);
+  const fundedLocks = [...state.fundings.entries].flatMap(
+    ([
+      id,
+      {
+        body: { operation },
+      },
+    ]) => (state.locks.entries.has(id) && operation.kind === "fund" ? operation.locks : []),
+  );
   const account = available - sumAmounts(fundedLocks);
   const balance: Balance = {
     spendable: 0n,

@@ -9,6 +9,7 @@ import {
   createOperationBody,
   Ledger,
   type LedgerOptions,
+  NO_LOCK_LIMIT,
   type Operation,
   type Registry,
   type SignedOperation,
@@ -50,6 +51,8 @@ export class WalletContext {
   readonly queues = new TaskQueues();
   /** The amount of the redemption in progress. No automatic funding takes the account's money meanwhile. */
   redeemingAmount = 0n;
+  /** The largest new lock, as of the last synchronization or funding. */
+  maxLockAmount = NO_LOCK_LIMIT;
   /** The committees of the registry that was read last. */
   knownCommittees: readonly Committee[];
   readonly #guarantors: GuarantorClient;
@@ -162,6 +165,10 @@ export class WalletContext {
       ...state.updateSummary({ committeePenalties: committees.computePenalties() }),
     ]);
     return committees;
+  }
+
+  async readLockLimit(): Promise<void> {
+    this.maxLockAmount = await this.ledger.getMaxLockAmount();
   }
 
   /** Returns the registry that was read last, or the committees of the network file. */

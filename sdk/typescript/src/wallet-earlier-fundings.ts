@@ -1,5 +1,12 @@
 import { encode, type Hex, prefixed } from "./codec.js";
-import { computeOperationId, type Funding, fundingCodec, type OperationBody } from "./ledger.js";
+import {
+  computeOperationId,
+  type Funding,
+  fundingCodec,
+  MAX_FUNDED_LOCKS,
+  type OperationBody,
+  splitAmount,
+} from "./ledger.js";
 import type { WalletContext } from "./wallet-context.js";
 import { getMaximum } from "./wallet-state.js";
 
@@ -7,6 +14,8 @@ const FUNDING_PREFIX = "earlier-funding/";
 const NONCE_DIGITS = 16;
 /** Bounds the read for a key that also receives payments. */
 const MAX_PAGE_COUNT = 64;
+/** Each candidate hashes up to 1,024 orders. */
+const MAX_SPLIT_SEARCH_BATCHES = 256n;
 const storedFundingCodec = prefixed(1, fundingCodec);
 
 /** A funding with the returned nonce is the record of the request with `requestNonce`. */
@@ -42,17 +51,28 @@ export class EarlierFundings {
   }
 
   /** The ledger keeps no terms by operation. They follow from the committee and from the batch, usually the last, that the wallet had seen. */
-  findBody({ operationId, nonce, amount, height: maxHeight }: Funding): OperationBody | undefined {
+  findBody(funding: Funding): OperationBody | undefined {
+    const { maxLockAmount, network } = this.context;
+    const { amount } = funding;
+    const maySplit = amount > maxLockAmount && amount <= maxLockAmount * BigInt(MAX_FUNDED_LOCKS);
+    return (
+      (maySplit
+        ? this.#searchTerms(funding, splitAmount(amount, maxLockAmount), MAX_SPLIT_SEARCH_BATCHES)
+        : undefined) ?? this.#searchTerms(funding, [amount], network.lockLifetimeMillis / network.batchIntervalMillis)
+    );
+  }
+
+  #searchTerms(
+    { operationId, nonce, height: maxHeight }: Funding,
+    amounts: readonly bigint[],
+    batchCount: bigint,
+  ): OperationBody | undefined {
     const { knownCommittees, network, owner } = this.context;
     const { batchIntervalMillis, genesisTimeMillis, lockLifetimeMillis, networkId } = network;
-    for (
-      let height = maxHeight;
-      height >= getMaximum(0n, maxHeight - lockLifetimeMillis / batchIntervalMillis);
-      height--
-    ) {
+    for (let height = maxHeight; height >= getMaximum(0n, maxHeight - batchCount); height--) {
       const fallbackTimeMillis = genesisTimeMillis + height * batchIntervalMillis + lockLifetimeMillis;
       for (const { id: committeeId } of knownCommittees) {
-        const locks = [{ terms: { owner, committeeId, fallbackTimeMillis }, amount }];
+        const locks = amounts.map((amount) => ({ terms: { owner, committeeId, fallbackTimeMillis }, amount }));
         const body: OperationBody = { signer: owner, nonce, operation: { kind: "fund", locks } };
         if (computeOperationId(networkId, body) === operationId) return body;
       }

@@ -1,6 +1,7 @@
 import { encode, type Hex } from "./codec.js";
 import type { LedgerOutcome, LockStatus, SignedOperation } from "./ledger.js";
-import { amountCodec, computeLockId } from "./objects.js";
+import { MAX_FUNDED_LOCKS, splitAmount } from "./ledger.js";
+import { amountCodec, computeLockId, sumAmounts } from "./objects.js";
 import type { Change } from "./store.js";
 import { CallError } from "./transport.js";
 import type { WalletContext } from "./wallet-context.js";
@@ -10,12 +11,15 @@ import { WalletError } from "./wallet-error.js";
 import { isDueForRenewal, listQueuedLockIds } from "./wallet-renewal.js";
 import {
   computeFundedLock,
+  computeFundingId,
   createAmountKey,
   createRequestKey,
   createReuseError,
   deleteAmountRequest,
+  listFundedLocks,
   markAnswered,
   type RequestOptions,
+  sumFunding,
 } from "./wallet-requests.js";
 import { getMaximum, getMinimum, listMoveTargets } from "./wallet-state.js";
 
@@ -45,10 +49,7 @@ export class LockFunder {
       this.context.runLedgerTask(async () => {
         const request = requests.entries.get(requestKey);
         let funding = request?.funding;
-        if (
-          request !== undefined &&
-          (funding === undefined || computeFundedLock(network.networkId, funding).amount !== amount)
-        ) {
+        if (request !== undefined && (funding === undefined || sumFunding(funding) !== amount)) {
           throw createReuseError(requestKey);
         }
         if (funding === undefined) {
@@ -66,7 +67,7 @@ export class LockFunder {
         }
         const outcome = await this.#submitFunding(funding);
         await (requestId === undefined
-          ? state.write(deleteAmountRequest(network.networkId, state, computeFundedLock(network.networkId, funding)))
+          ? state.write(deleteAmountRequest(network.networkId, state, funding))
           : markAnswered(state, requestKey));
         requireApplied(outcome, amount);
         return this.#computeLockId(funding);
@@ -76,9 +77,10 @@ export class LockFunder {
 
   /** Funds a lock for the wallet's own maintenance, which must not complete a caller's request. By default it is a top-up. */
   async lockAccountFunds(
-    amount: bigint,
-    listOtherChanges = (funding: SignedOperation): Change[] => this.#recordTopUp(funding, amount),
+    maxAmount: bigint,
+    listOtherChanges = (funding: SignedOperation): Change[] => this.#recordTopUp(funding, sumFunding(funding)),
   ): Promise<void> {
+    const amount = getMinimum(maxAmount, this.#getMaxAmount());
     requireApplied(await this.#submitFunding(await this.#storeFunding(amount, listOtherChanges)), amount);
   }
 
@@ -161,10 +163,18 @@ export class LockFunder {
     if (await this.earlier.findKnownTransfer(requestNonce)) throw createReuseError(requestKey);
     const funding = await fundings.findFunding(requestNonce);
     if (funding === undefined) return undefined;
-    await this.context.readCommittees();
+    const { network, state } = this.context;
+    const fundingId = computeFundingId(network.networkId, funding.operationId, 0);
+    const [heldId] = [...state.locks.entries].find(([, { lock }]) => lock.fundingId === fundingId) ?? [];
+    if (heldId !== undefined && funding.amount === amount) return heldId;
+    await Promise.all([this.context.readCommittees(), this.context.readLockLimit()]);
     const body = funding.amount === amount ? fundings.findBody(funding) : undefined;
     if (body === undefined) throw createReuseError(requestKey);
     return this.#computeLockId({ body });
+  }
+
+  #getMaxAmount(): bigint {
+    return this.context.maxLockAmount * BigInt(MAX_FUNDED_LOCKS);
   }
 
   #recordTopUp(funding: SignedOperation, amount: bigint): Change[] {
@@ -184,12 +194,21 @@ export class LockFunder {
   ): Promise<SignedOperation> {
     const { context } = this;
     const { network, state } = context;
-    const terms = await context.chooseTerms(context.owner, () => false);
-    const funding = await context.signOperation({ kind: "fund", locks: [{ terms, amount }] }, nonce);
+    const [terms] = await Promise.all([context.chooseTerms(context.owner, () => false), context.readLockLimit()]);
+    if (amount > this.#getMaxAmount()) {
+      throw new WalletError(
+        "invalid_terms",
+        `this network's largest lock is ${context.maxLockAmount}, so one funding is at most ${this.#getMaxAmount()}, got ${amount}`,
+      );
+    }
+    const locks = splitAmount(amount, context.maxLockAmount).map((lockAmount) => ({ terms, amount: lockAmount }));
+    const funding = await context.signOperation({ kind: "fund", locks }, nonce);
     const id = this.#computeLockId(funding);
     await state.write([
       state.fundings.set(id, funding),
-      state.locks.set(id, { lock: computeFundedLock(network.networkId, funding), proof: undefined, nextOffset: 0n }),
+      ...listFundedLocks(network.networkId, funding).map((lock) =>
+        state.locks.set(computeLockId(network.networkId, lock), { lock, proof: undefined, nextOffset: 0n }),
+      ),
       ...listOtherChanges(funding),
     ]);
     return funding;
@@ -204,16 +223,17 @@ export class LockFunder {
     const { outcome } = await ledger.submitOperation(funding);
     if (!state.fundings.entries.has(lockId)) return outcome;
     const { available } = state.getSummary();
-    const amount = state.locks.entries.get(lockId)?.lock.amount ?? 0n;
+    const lockIds = listFundedLocks(networkId, funding).map((lock) => computeLockId(networkId, lock));
+    const amount = sumAmounts(lockIds.flatMap((id) => state.locks.entries.get(id)?.lock ?? []));
     await state.write([
       state.fundings.delete(lockId),
       ...(available < amount ? state.requestRefundScan() : []),
       ...(outcome === "applied"
         ? state.updateSummary({ available: getMaximum(available - amount, 0n) })
         : [
-            state.locks.delete(lockId),
+            ...lockIds.map((id) => state.locks.delete(id)),
             ...state.history.setStatus(lockId, "failed"),
-            ...deleteAmountRequest(networkId, state, computeFundedLock(networkId, funding)),
+            ...deleteAmountRequest(networkId, state, funding),
           ]),
     ]);
     return outcome;

@@ -71,12 +71,12 @@ export async function renewLocks(
       return committees.shouldMove(committees.getCommittee(terms.committeeId), target, owner, isRequested);
     };
     const groups = [listRanges().filter((range) => !isWithdrawn(range)), listRanges().filter(isWithdrawn)];
-    const [renewed = [], withdrawn = []] = listMovingRanges(groups, shouldMove);
+    const [renewed = [], withdrawn = []] = listMovingRanges(groups, shouldMove, context.maxLockAmount);
     const budget = (sumRanges(listRanges()) - movingAmount + 1n) / 2n;
     const isUrgent = renewed.some(({ provenLock }) => isLastRenewalStep(context, provenLock.lock.terms));
     return [
-      ...planSpends(renewed, isUrgent ? sumRanges(renewed) : budget),
-      ...planSpends(withdrawn, budget - sumRanges(renewed)),
+      ...planSpends(renewed, isUrgent ? sumRanges(renewed) : budget, context.maxLockAmount),
+      ...planSpends(withdrawn, budget - sumRanges(renewed), context.maxLockAmount),
     ];
   };
   const target = await committees.findCommittee(

@@ -1,7 +1,7 @@
 import { encode, type Hex, varint } from "./codec.js";
 import { computeHash } from "./crypto.js";
 import { computeOperationId, type SignedOperation } from "./ledger.js";
-import { computeLockId, type Lock, type Spend } from "./objects.js";
+import { computeLockId, type Lock, type Spend, sumAmounts } from "./objects.js";
 import type { Change } from "./store.js";
 import { WalletError } from "./wallet-error.js";
 import { findOwnNewLock, listMoveTargets, type WalletState } from "./wallet-state.js";
@@ -48,11 +48,15 @@ export function createAmountKey(amount: bigint): string {
   return `funding of amount=${amount}`;
 }
 
-/** Forgets the request without an ID that has funded `lock`, so that an equal call is a new funding. */
-export function deleteAmountRequest(networkId: Hex, { requests, movedLockIds }: WalletState, lock: Lock): Change[] {
-  const requestKey = createAmountKey(lock.amount);
+/** Forgets the request without an ID that has signed `signed`, so that an equal call is a new funding. */
+export function deleteAmountRequest(
+  networkId: Hex,
+  { requests, movedLockIds }: WalletState,
+  signed: SignedOperation,
+): Change[] {
+  const requestKey = createAmountKey(sumFunding(signed));
   const funding = requests.entries.get(requestKey)?.funding;
-  return funding && computeFundedLock(networkId, funding).fundingId === lock.fundingId
+  return funding && computeOperationId(networkId, funding.body) === computeOperationId(networkId, signed.body)
     ? [requests.delete(requestKey), movedLockIds.delete(requestKey)]
     : [];
 }
@@ -69,13 +73,12 @@ export function trackFundedCoins(networkId: Hex, state: WalletState, spend: Spen
   const [targetId] = findOwnNewLock(networkId, spend) ?? [];
   return [...state.requests.entries].flatMap(([requestKey, { funding, answeredAtMillis }]) => {
     if (funding === undefined || answeredAtMillis !== undefined) return [];
-    const lock = computeFundedLock(networkId, funding);
-    if (requestKey !== createAmountKey(lock.amount)) return [];
+    if (requestKey !== createAmountKey(sumFunding(funding))) return [];
     const movedIds = state.movedLockIds.entries.get(requestKey) ?? [];
-    const lockIds = [computeLockId(networkId, lock), ...movedIds];
+    const lockIds = [...listFundedLocks(networkId, funding).map((lock) => computeLockId(networkId, lock)), ...movedIds];
     const isSource = spend.inputs.some(({ lockId }) => lockIds.includes(lockId));
     if (targetId === undefined) {
-      return isSource || !lockIds.some(canHoldUnsignedCoins) ? deleteAmountRequest(networkId, state, lock) : [];
+      return isSource || !lockIds.some(canHoldUnsignedCoins) ? deleteAmountRequest(networkId, state, funding) : [];
     }
     return isSource ? state.movedLockIds.set(requestKey, [...movedIds.filter(canHoldUnsignedCoins), targetId]) : [];
   });
@@ -106,12 +109,30 @@ export function expireRequests({ requests, clock }: WalletState, timeMillis: big
   });
 }
 
-/** Returns the lock of a wallet's own funding, which has exactly one. */
-export function computeFundedLock(networkId: Hex, { body }: Pick<SignedOperation, "body">): Lock {
-  const order = body.operation.kind === "fund" ? body.operation.locks[0] : undefined;
-  if (order === undefined) throw new TypeError(`an operation of kind=${body.operation.kind} funds no lock`);
-  return {
+type FundingBody = Pick<SignedOperation, "body">;
+
+function listOrders({ body: { operation } }: FundingBody) {
+  if (operation.kind !== "fund") throw new TypeError(`an operation of kind=${operation.kind} funds no lock`);
+  return operation.locks;
+}
+
+export function sumFunding(funding: FundingBody): bigint {
+  return sumAmounts(listOrders(funding));
+}
+
+export function computeFundingId(networkId: Hex, operationId: Hex, lockIndex: number): Hex {
+  return computeHash(networkId, "ledger/funding", operationId, encode(varint, BigInt(lockIndex)));
+}
+
+export function listFundedLocks(networkId: Hex, funding: FundingBody): Lock[] {
+  const operationId = computeOperationId(networkId, funding.body);
+  return listOrders(funding).map((order, index) => ({
     ...order,
-    fundingId: computeHash(networkId, "ledger/funding", computeOperationId(networkId, body), encode(varint, 0n)),
-  };
+    fundingId: computeFundingId(networkId, operationId, index),
+  }));
+}
+
+/** Returns the first lock, whose ID names the funding. */
+export function computeFundedLock(networkId: Hex, funding: FundingBody): Lock {
+  return listFundedLocks(networkId, funding)[0] as Lock;
 }

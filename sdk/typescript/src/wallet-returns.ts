@@ -1,7 +1,11 @@
-import { computeOperationId, type Funds } from "./ledger.js";
+import { computeOperationId, type Funds, splitAmount } from "./ledger.js";
 import { computeLockId } from "./objects.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
+import { getMinimum } from "./wallet-state.js";
+
+/** The rest of a return balance waits for the next synchronization. */
+const MAX_RETURN_LOCKS = 64n;
 
 /** Opens a return balance in each committee in which the wallet can pay. */
 export async function collectReturns(
@@ -17,15 +21,21 @@ export async function collectReturns(
   }
 }
 
-/** Moves each return balance into a lock, and returns whether any has moved. */
+/** Moves each return balance into locks, and returns whether any has moved. */
 export async function lockReturns(
   context: WalletContext,
   committees: Committees,
   fundsByCommittee: ReadonlyMap<number, Funds>,
 ): Promise<boolean> {
   let hasMoved = false;
-  for (const [committeeId, { returnBalance: amount }] of fundsByCommittee) {
-    if (amount === 0n) continue;
+  const { maxLockAmount } = context;
+  const moves = [...fundsByCommittee].flatMap(([committeeId, { returnBalance }]) =>
+    splitAmount(getMinimum(returnBalance, MAX_RETURN_LOCKS * maxLockAmount), maxLockAmount).map((amount) => ({
+      committeeId,
+      amount,
+    })),
+  );
+  for (const { committeeId, amount } of moves) {
     const target = await committees.findCommittee(
       context.owner,
       ({ id }) => id === committeeId,

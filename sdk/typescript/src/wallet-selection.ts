@@ -1,5 +1,4 @@
 import { type Hex, VARINT_LIMIT } from "./codec.js";
-import { splitIntoChunks } from "./ledger.js";
 import { type Input, MAX_INPUT_COUNT, type ProvenLock, sumAmounts } from "./objects.js";
 import { type CommitteePenalty, getMinimum, type LockRecord } from "./wallet-state.js";
 
@@ -60,16 +59,24 @@ export function sumRanges(ranges: readonly Selection[]): bigint {
   return sumAmounts(ranges.map(({ input }) => input));
 }
 
-/** Divides up to `maxAmount` of `ranges` into the inputs of spends. */
-export function planSpends(ranges: readonly Selection[], maxAmount = VARINT_LIMIT): Selection[][] {
+/** Divides up to `maxAmount` of `ranges` into the inputs of spends of at most `maxSpendAmount`. A range is in one spend at most. */
+export function planSpends(
+  ranges: readonly Selection[],
+  maxAmount = VARINT_LIMIT,
+  maxSpendAmount = VARINT_LIMIT,
+): Selection[][] {
   const getCommitteeId = (range: Selection) => range.provenLock.lock.terms.committeeId;
   const spends: Selection[][] = [];
   let budget = maxAmount;
   for (const committeeId of new Set(ranges.map(getCommitteeId))) {
-    const committeeRanges = ranges.filter((range) => getCommitteeId(range) === committeeId);
-    for (const chunk of splitIntoChunks(committeeRanges, MAX_INPUT_COUNT)) {
-      const amount = getMinimum(sumRanges(chunk), budget);
-      if (amount > 0n) spends.push(selectInputs(chunk, amount) as Selection[]);
+    let unused = ranges.filter((range) => getCommitteeId(range) === committeeId);
+    while (unused.length > 0 && budget > 0n) {
+      const chunk = unused.slice(0, MAX_INPUT_COUNT);
+      const amount = getMinimum(sumRanges(chunk), getMinimum(budget, maxSpendAmount));
+      const selections = selectInputs(chunk, amount) as Selection[];
+      const isUnused = (range: Selection) => selections.every(({ input }) => input.lockId !== range.input.lockId);
+      unused = chunk.filter(isUnused).concat(unused.slice(MAX_INPUT_COUNT));
+      spends.push(selections);
       budget -= amount;
     }
   }
@@ -83,13 +90,16 @@ export function planSpends(ranges: readonly Selection[], maxAmount = VARINT_LIMI
 export function listMovingRanges(
   groups: readonly Selection[][],
   shouldMove: (range: Selection) => boolean,
+  maxLockAmount = VARINT_LIMIT,
 ): Selection[][] {
   const isFragmented = groups.flat().filter((range) => !shouldMove(range)).length > MAX_LOCK_COUNT;
   return groups.map((ranges) => {
     const staying = ranges
       .filter((range) => !shouldMove(range))
       .sort((a, b) => Number(b.input.amount - a.input.amount));
-    if (isFragmented && staying.length > UNMERGED_LOCK_COUNT + 1) staying.length = UNMERGED_LOCK_COUNT;
+    // Any two of these fit into one new lock, so each merge reduces the number of locks.
+    const mergeable = staying.slice(UNMERGED_LOCK_COUNT).filter(({ input }) => input.amount <= maxLockAmount / 2n);
+    if (isFragmented && mergeable.length > 1) staying.length -= mergeable.length;
     return ranges.filter((range) => !staying.includes(range));
   });
 }

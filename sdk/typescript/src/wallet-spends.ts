@@ -1,7 +1,15 @@
 import { encode } from "./codec.js";
 import { computeHash } from "./crypto.js";
 import { computeConsentDigest, type OfflinePayment } from "./deferred-objects.js";
-import { computeSpendId, type Invoice, invoiceCodec, type Payee, type Payment, type PaymentId } from "./objects.js";
+import {
+  computeSpendId,
+  type Invoice,
+  invoiceCodec,
+  MAX_INPUT_COUNT,
+  type Payee,
+  type Payment,
+  type PaymentId,
+} from "./objects.js";
 import { normalizePublicKey } from "./public-key.js";
 import type { Change } from "./store.js";
 import { describeShortage } from "./wallet-balance.js";
@@ -11,6 +19,9 @@ import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
 import { trackFundedCoins } from "./wallet-requests.js";
 import { listSpendableRanges, type Selection, selectInputs } from "./wallet-selection.js";
 import { getMaximum, getMinimum } from "./wallet-state.js";
+
+/** After its merges, a wallet can pay as much at once as this many full locks hold. */
+const MIN_MERGED_CAPACITY_LOCKS = 3n;
 
 /** Signs one spend at a time, so that no two overlap. A range is durable as used before its signature is returned. */
 export class SpendSigner {
@@ -106,6 +117,13 @@ export class SpendSigner {
     const { context } = this;
     const selections = this.#findInputs(amount);
     if (selections !== undefined) return selections;
+    const { spendable } = context.getBalance();
+    if (spendable >= amount && amount > MIN_MERGED_CAPACITY_LOCKS * context.maxLockAmount) {
+      throw new WalletError(
+        "insufficient_funds",
+        `the wallet has ${spendable}, but one payment takes at most ${MAX_INPUT_COUNT} locks, and this network's largest lock is ${context.maxLockAmount}; pay ${amount} in parts`,
+      );
+    }
     throw new WalletError("insufficient_funds", describeShortage(context.getBalance(), context.listWaits(), amount));
   }
 

@@ -162,7 +162,8 @@ export class Wallet {
   }
 
   /**
-   * Moves `amount` from the ledger account into a new lock, and returns its ID once the ledger has accepted it. After a
+   * Moves `amount` from the ledger account into a new lock, and returns its ID once the ledger has accepted it. Above the
+   * network's largest lock it creates several, and returns the ID of the first. After a
    * `CallError`, a call with the same `requestId` completes that funding. So does one without an ID and with the same amount,
    * unless the wallet has paid from the lock.
    */
@@ -217,7 +218,7 @@ export class Wallet {
     const context = this.#context;
     return context.runLedgerTask(async () => {
       await this.#funder.submitPending();
-      const committees = await context.readCommittees();
+      const [committees] = await Promise.all([context.readCommittees(), context.readLockLimit()]);
       const refresh = () => new Refresh(context, committees).run();
       let reading = await refresh();
       if (await releaseOverdueCoins(context, reading)) reading = await refresh();

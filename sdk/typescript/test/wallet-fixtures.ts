@@ -6,6 +6,7 @@ import type { PaymentRequest, ReleaseOrder } from "../src/gateway.js";
 import {
   type Decision,
   type LockStatus,
+  NO_LOCK_LIMIT,
   type Position,
   type SpendDetails,
   signedOperationCodec,
@@ -36,7 +37,7 @@ export const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
 export const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
 export const [GET_STATUS, GET_MOVEMENTS] = [311, 329];
 export const GET_ANNOUNCEMENTS = 12;
-const [GET_POLICY, GET_REGISTERED_TRANSFER] = [325, 399];
+const [GET_POLICY, GET_REGISTERED_TRANSFER, GET_LOCK_LIMIT] = [325, 399, 607];
 export const [PROVE_LOCKS, READ_TRANSFERS, READ_FUNDINGS] = [347, 358, 359];
 const FIRST_OPERATOR_PORT = 100;
 const { networkId } = ANCHORS;
@@ -189,6 +190,7 @@ export class MockNetwork extends MockTransport {
   movementCount = 0n;
   hidesOffsets = false;
   isLedgerUpgraded = true;
+  maxLockAmount = NO_LOCK_LIMIT;
 
   constructor() {
     super({});
@@ -243,6 +245,10 @@ export class MockNetwork extends MockTransport {
       [GET_REGISTERED_TRANSFER]: ({ paymentId: { nonce } }: Spend) => {
         if (!this.isLedgerUpgraded) throw new CallError("UNKNOWN_METHOD", "unknown method get_registered_transfer");
         return this.#registeredTransfersByNonce.get(nonce) ?? Promise.reject(new CallError("NOT_FOUND", nonce));
+      },
+      [GET_LOCK_LIMIT]: () => {
+        if (!this.isLedgerUpgraded) throw new CallError("UNKNOWN_METHOD", "unknown method get_lock_limit");
+        return this.maxLockAmount;
       },
       [READ_FUNDINGS]: () => ({ fundings: [], nextMaxIndex: 0n }),
       [GET_ANNOUNCEMENTS]: () => [],

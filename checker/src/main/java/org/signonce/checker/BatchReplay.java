@@ -137,6 +137,9 @@ final class BatchReplay {
                 issued -= redemption.amount();
                 accounts -= redemption.amount();
             }
+            // The spend has sent the whole value, and the first funding ID.
+            case LedgerEntry.LockSplit split ->
+                split.fundingIds().stream().skip(1).forEach(id -> sendCredit(LOCK_FUNDING_KIND, id, 1));
             case Transfer transfer -> accounts -= sendCredit(ACCOUNT_KIND, transfer.payee(), transfer.amount());
             case Funding funding -> applyFunding(funding);
             case BondPosting(var _, var payer, var operator, long amount) ->
@@ -184,6 +187,7 @@ final class BatchReplay {
             case Claim claim -> receiveCredit(CLAIM_KIND ^ claim.payee().word0(), claim.spendId(), claim.amount());
             case ClaimCancellation _,
                     LedgerEntry.MinterChange _,
+                    LedgerEntry.LockLimit _,
                     Conviction _,
                     CommitteeRegistration _,
                     ClaimExtension _,

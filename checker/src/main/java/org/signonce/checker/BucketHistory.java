@@ -227,6 +227,10 @@ final class BucketHistory {
             case Issue(var id, var account, long amount) -> addOperation(id, account, height, order, amount);
             case LedgerEntry.Redemption(var id, var account, long amount, var _) ->
                 addOperation(id, account, height, order, -amount);
+            case LedgerEntry.LockSplit split -> {
+                getLock(split.wholeLockId()).isSplit = true;
+                split.lockIds().forEach(lockId -> getLock(lockId).isExpected = true);
+            }
             case Transfer(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);
             case Funding(var id, var payer, long amount, var _) -> addOperation(id, payer, height, order, -amount);
             case BondPosting(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);

@@ -40,6 +40,7 @@ enum Check {
     DOUBLE_SPEND_MISREPORTED("deferred"),
 
     COMMITTEE_BELOW_POLICY("bonds"),
+    LOCK_ABOVE_LIMIT("bonds"),
     BOND_MISMATCH("bonds"),
     PARTIAL_PAYMENT_MISMATCH("bonds"),
     CLAIM_RANK("bonds"),

@@ -188,6 +188,8 @@ final class EventRouter {
                 routeToKey(redemption.account(), location);
                 routeToNetwork(location);
             }
+            case LedgerEntry.LockLimit _ -> routeToNetwork(location);
+            case LedgerEntry.LockSplit split -> routeToKey(split.owner(), location);
             case Transfer transfer -> routeToKey(transfer.payer(), location);
             case Funding funding -> routeToKey(funding.payer(), location);
             case AccountCredit credit -> routeToKey(credit.account(), location);

@@ -34,6 +34,9 @@ final class LockEvents {
     /** A settled spend or a move of returns names this lock as its payee. */
     boolean isExpected;
 
+    /** Whether the ledger has created smaller locks instead. */
+    boolean isSplit;
+
     /** The value of the coins that claimed spends received. */
     long partlyPaidAmount;
 

@@ -12,7 +12,7 @@ import org.signonce.checker.wire.LedgerEntry.CommitteeRegistration;
 import org.signonce.checker.wire.LedgerEntry.Policy;
 import org.signonce.checker.wire.LockFields;
 
-/** Checks committees and new locks against the floor on 2k - n and the minimum bond. Read-only after the replay. */
+/** Checks committees and new locks against the floor on 2k - n, the minimum bond and the largest lock. Read-only after the replay. */
 final class PolicyChecker {
     /**
      * The batches for which a partition may still apply an earlier policy: a change of a bond can take one batch to
@@ -27,6 +27,11 @@ final class PolicyChecker {
     private final BondChecker bonds;
     private final Findings findings;
     private final NavigableMap<Long, Policy> policies = new TreeMap<>();
+
+    /** The largest lock after the batches that have changed it, and the highest value that it has had in each. */
+    private final NavigableMap<Long, Long> lastLockLimits = new TreeMap<>(Map.of(Long.MIN_VALUE, Long.MAX_VALUE));
+
+    private final NavigableMap<Long, Long> highestLockLimits = new TreeMap<>();
     private final Map<CommitteeBatch, Boolean> closedStates = new ConcurrentHashMap<>();
 
     PolicyChecker(NetworkFacts facts, CommitteeTable committees, BondChecker bonds, Findings findings) {
@@ -42,7 +47,10 @@ final class PolicyChecker {
     }
 
     void applyEntry(LedgerEntry entry, long height) {
-        if (entry instanceof Policy policy) {
+        if (entry instanceof LedgerEntry.LockLimit(long maxAmount)) {
+            lastLockLimits.put(height, maxAmount);
+            highestLockLimits.merge(height, maxAmount, Math::max);
+        } else if (entry instanceof Policy policy) {
             int previousFloor = getPolicy(height - 1).minQuorumOverlap();
             if (policy.minQuorumOverlap() < previousFloor) {
                 findings.addViolation(
@@ -65,6 +73,18 @@ final class PolicyChecker {
     }
 
     void checkLock(LockFields lock, long creationHeight) {
+        // A partition takes submissions of the next batch before it has the credits of the one that sets a limit.
+        long maxAmount = highestLockLimits.subMap(creationHeight - 1, true, creationHeight, true).values().stream()
+                .reduce(lastLockLimits.floorEntry(creationHeight - 2).getValue(), Math::max);
+        if (lock.amount() > maxAmount) {
+            findings.addViolation(
+                    Check.LOCK_ABOVE_LIMIT,
+                    "lock %s of batch %d has amount=%d, above the limit of %d",
+                    lock.id(),
+                    creationHeight,
+                    lock.amount(),
+                    maxAmount);
+        }
         var key = new CommitteeBatch(lock.terms().committeeId(), creationHeight);
         if (closedStates.computeIfAbsent(key, _ -> isClosed(key.committeeId(), creationHeight))) {
             findings.addViolation(

@@ -278,7 +278,9 @@ final class SettlementChecker {
         LockFields lock = history.lock;
         if (lock == null) {
             if (history.reclaimHeight >= 0
-                    || (history.isExpected && context.ledger().hasAllPartitions())) {
+                    || (history.isExpected
+                            && !history.isSplit
+                            && context.ledger().hasAllPartitions())) {
                 findings.addViolation(
                         Check.CREDIT_MISMATCH, "lock %s was paid to or reclaimed, but never created", lockId);
             }

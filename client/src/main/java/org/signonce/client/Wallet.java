@@ -196,7 +196,8 @@ public final class Wallet implements AutoCloseable {
     }
 
     /**
-     * Moves {@code amount} from the wallet's account into a new lock, which is spendable once it is confirmed. After a {@link
+     * Moves {@code amount} from the wallet's account into a new lock, which is spendable once it is confirmed. Above the network's
+     * largest lock it creates several, and returns the first. After a {@link
      * CallFailedException}, a call with the same amount completes that funding. An interrupt does not end this call, because
      * a repetition could not find a funding that has completed in the meantime.
      */

@@ -194,7 +194,7 @@ final class ExportAudit {
                 entry.skip(tag == 34 ? PublicKey.BYTES : 2 * PublicKey.BYTES);
                 bondTotal += entry.readVarint();
             }
-            default -> assertThat(tag).isIn(6, 7, 15, 23, 35, 36, 37, 38, 39, 42, 43, 44, 45, 46, 47, 48, 49, 52);
+            default -> assertThat(tag).isIn(6, 7, 15, 23, 25, 35, 36, 37, 38, 39, 42, 43, 44, 45, 46, 47, 48, 49, 52);
         }
     }
 

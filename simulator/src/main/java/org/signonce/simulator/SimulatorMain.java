@@ -18,6 +18,8 @@ public final class SimulatorMain {
             NetworkSimulation::runHoldSeed,
             "bank",
             NetworkSimulation::runBankSeed,
+            "lock-limit",
+            NetworkSimulation::runLockLimitSeed,
             "network",
             NetworkSimulation::runSeed,
             "offline",

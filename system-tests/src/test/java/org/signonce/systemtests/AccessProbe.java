@@ -57,6 +57,7 @@ import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.NoteQuery;
@@ -295,6 +296,7 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_ACCOUNT_DETAILS, account);
         callMethod(LedgerMethods.GET_CLAIM_TOTALS, account);
         callMethod(LedgerMethods.GET_OWED_AMOUNT, account);
+        callMethod(LockLimit.GET_LOCK_LIMIT, Empty.INSTANCE);
         callMethod(BankMethods.GET_MINTERS, Empty.INSTANCE);
         callMethod(BankMethods.GET_MINT, new BankReference("a"));
         callMethod(BankMethods.GET_REDEMPTION, new RedemptionQuery(account, new BankReference("a")));

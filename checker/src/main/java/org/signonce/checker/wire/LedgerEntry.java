@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of an exported batch, as docs/protocol/ledger.md defines it. */
@@ -144,6 +145,12 @@ public sealed interface LedgerEntry {
 
     record Policy(int minQuorumOverlap, long minBond) implements LedgerEntry {}
 
+    record LockLimit(long maxAmount) implements LedgerEntry {}
+
+    /** The spend of the preceding entry has created {@code lockIds} instead of {@code wholeLockId}. */
+    record LockSplit(Bytes32 owner, Bytes32 wholeLockId, List<Bytes32> fundingIds, List<Bytes32> lockIds)
+            implements LedgerEntry {}
+
     record ClaimCancellation(Bytes32 spendId) implements LedgerEntry {}
 
     record Conviction(SpendFields firstSpend, SpendFields secondSpend) implements LedgerEntry {}
@@ -211,6 +218,7 @@ public sealed interface LedgerEntry {
                 new MinterChange(
                         Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in), in.get() == 1);
             case 24 -> readRelease(in);
+            case 25 -> readLockSplit(in, hasher);
             case 32 -> new AccountCredit(Bytes32.readKey(in), readAmount(in));
             case 33, 50 -> new LockCredit(LockFields.read(in, hasher), /* isCertified= */ tag == 50);
             case 34 -> new BondCredit(Bytes32.readKey(in), Bytes32.ZERO, readAmount(in));
@@ -267,6 +275,29 @@ public sealed interface LedgerEntry {
                 operationId, committeeId, payee.key(), payee.computeLockId(amount, operationId, hasher), amount);
     }
 
+    private static LedgerEntry readLockSplit(ByteBuffer in, DomainHasher hasher) {
+        Bytes32 spendId = Bytes32.readHash(in);
+        PayeeFields payee = PayeeFields.read(in);
+        long amount = readAmount(in);
+        long maxAmount = readAmount(in);
+        var split = new LockSplit(
+                payee.key(),
+                Objects.requireNonNull(payee.computeLockId(amount, spendId, hasher)),
+                new ArrayList<>(),
+                new ArrayList<>());
+        for (int index = 0; index < Math.ceilDiv(amount, maxAmount); index++) {
+            Bytes32 fundingId = index == 0
+                    ? spendId
+                    : hasher.computeHash(
+                            "ledger/funding", ByteBuffer.wrap(spendId.toByteArray()), Wire.encodeVarint(index));
+            split.fundingIds().add(fundingId);
+            split.lockIds()
+                    .add(Objects.requireNonNull(
+                            payee.computeLockId(Math.min(maxAmount, amount - index * maxAmount), fundingId, hasher)));
+        }
+        return split;
+    }
+
     private static LedgerEntry readRelease(ByteBuffer in) {
         Bytes32 lockId = Bytes32.readHash(in);
         var release = new Release(
@@ -299,6 +330,7 @@ public sealed interface LedgerEntry {
             case 15 -> new KeyRevocation(signer, hasRulesVersion3);
             case 16 -> new AcquirerRegistration(Bytes32.readKey(in), Bytes32.readKey(in));
             case 17 -> new KeyRotation(signer, Bytes32.readKey(in), Bytes32.readKey(in), Wire.readVarint(in));
+            case 24 -> new LockLimit(readAmount(in));
             default -> new Ignored();
         };
     }

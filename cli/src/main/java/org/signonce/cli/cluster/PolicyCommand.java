@@ -2,8 +2,11 @@ package org.signonce.cli.cluster;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.TextTable;
 import org.signonce.protocol.Committee;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import picocli.CommandLine.Command;
@@ -11,11 +14,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code signonce policy}. */
-@Command(name = "policy", description = "Show and change the network's floor on 2k - n and its minimum bond.")
+@Command(name = "policy", description = "Show and change the network's floor on 2k - n, minimum bond and largest lock.")
 public final class PolicyCommand {
     private record PolicyView(
             int minQuorumOverlap,
             long minBond,
+            @Nullable Long maxLock,
             long reversalWindowMillis,
             int rulesVersion,
             long rulesHeight,
@@ -24,7 +28,7 @@ public final class PolicyCommand {
     @Command(name = "show", description = "Print the policy, and the committees that meet it.")
     void showPolicy(@Mixin RegistryOptions options) throws IOException {
         try (RegistryClient registry = options.connect()) {
-            printPolicy(options, registry.fetchPolicy());
+            printPolicy(options, registry);
         }
     }
 
@@ -73,16 +77,38 @@ public final class PolicyCommand {
         }
     }
 
+    @Command(
+            name = "set-max-lock",
+            description =
+                    "Set the largest new lock, as the issuer. One payment takes up to 8 locks, and existing locks stay.")
+    void setMaxLock(
+            @Mixin RegistryOptions options,
+            @Parameters(paramLabel = "AMOUNT", description = "In minor units, or 'none' to remove the limit.")
+                    String amount)
+            throws IOException {
+        if (!amount.matches("none|[1-9][0-9]{0,17}")) {
+            throw new IllegalArgumentException(
+                    "AMOUNT must be a positive whole number of minor units, or 'none', got '%s'".formatted(amount));
+        }
+        LockLimit limit = amount.equals("none") ? LockLimit.NONE : new LockLimit(Long.parseLong(amount));
+        try (RegistryClient registry = options.connect()) {
+            changePolicy(options, registry, new Operation.SetLockLimit(limit));
+        }
+    }
+
     private static void changePolicy(RegistryOptions options, RegistryClient registry, Operation operation)
             throws IOException {
         registry.applyOperation(operation, options.readIssuerKey());
-        printPolicy(options, registry.fetchPolicy());
+        printPolicy(options, registry);
     }
 
-    private static void printPolicy(RegistryOptions options, NetworkPolicy policy) {
+    private static void printPolicy(RegistryOptions options, RegistryClient registry) {
+        NetworkPolicy policy = registry.fetchPolicy();
+        LockLimit limit = registry.fetchLockLimit();
         var view = new PolicyView(
                 policy.minQuorumOverlap(),
                 policy.minBond(),
+                limit.equals(LockLimit.NONE) ? null : limit.maxAmount(),
                 policy.reversalWindowMillis(),
                 policy.rulesVersion(),
                 policy.rulesHeight(),
@@ -92,6 +118,7 @@ public final class PolicyCommand {
                         .toList());
         var table = new TextTable("Floor on 2k - n", String.valueOf(view.minQuorumOverlap()));
         table.addRow("Minimum bond", view.minBond());
+        table.addRow("Largest lock", Objects.toString(view.maxLock(), "no limit"));
         table.addRow("Reversal window", view.reversalWindowMillis() / 1000 + " s");
         table.addRow("Ledger rules version", view.rulesVersion());
         table.addRow("Active committees", view.activeCommitteeIds().isEmpty() ? "none" : view.activeCommitteeIds());

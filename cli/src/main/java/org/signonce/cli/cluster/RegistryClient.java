@@ -12,6 +12,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -73,6 +74,10 @@ final class RegistryClient implements AutoCloseable {
                             .formatted(POLICY_RULES_VERSION, policy.rulesVersion()));
         }
         return policy;
+    }
+
+    LockLimit fetchLockLimit() {
+        return call(callback -> client.getLockLimit(REGISTRY_PARTITION, callback));
     }
 
     long fetchSealedHeight() {

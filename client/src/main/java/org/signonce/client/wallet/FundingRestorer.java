@@ -1,6 +1,5 @@
 package org.signonce.client.wallet;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +7,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.api.ledger.FundingPage;
-import org.signonce.protocol.api.ledger.LockOrder;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -20,6 +19,9 @@ import org.signonce.runtime.rpc.CallResult;
 final class FundingRestorer {
     /** Bounds the read for a key that also receives payments. */
     private static final int MAX_PAGE_COUNT = 64;
+
+    /** Each candidate hashes up to 1,024 orders. */
+    private static final int MAX_SPLIT_SEARCH_BATCHES = 256;
 
     private final WalletContext context;
     private final WalletStore store;
@@ -62,12 +64,29 @@ final class FundingRestorer {
                 });
     }
 
-    /** The ledger keeps no terms by operation. They follow from the committee and from the batch, usually the last, that the wallet had seen. */
+    /**
+     * Returns the funding's first lock. The ledger keeps no terms by operation. They follow from the committee, from the batch, usually the
+     * last, that the wallet had seen, and from the largest lock at that time, which the first lock shows while the wallet holds it.
+     */
     private Optional<Lock> findLock(FundingPage.Funding funding) {
         NetworkParameters parameters = context.schedule().parameters();
+        Hash fundingId = SignedOperation.computeFundingId(parameters.networkId(), funding.operationId(), 0);
+        LockLimit limit = store.state.lockLimit;
+        boolean maySplit = funding.amount() > limit.maxAmount()
+                && funding.amount() <= limit.getCapacity(Operation.FundLocks.MAX_LOCKS);
+        return store.state.locks.values().stream()
+                .map(held -> held.lock)
+                .filter(lock -> lock.fundingId().equals(fundingId))
+                .findFirst()
+                .or(() -> maySplit ? searchTerms(funding, limit, MAX_SPLIT_SEARCH_BATCHES) : Optional.empty())
+                .or(() -> searchTerms(
+                        funding, LockLimit.NONE, parameters.lockLifetimeMillis() / parameters.batchIntervalMillis()));
+    }
+
+    private Optional<Lock> searchTerms(FundingPage.Funding funding, LockLimit limit, long batchCount) {
+        NetworkParameters parameters = context.schedule().parameters();
         Signature signature = new Signature(Hash.ZERO, Hash.ZERO);
-        long minHeight =
-                Math.max(0, funding.height() - parameters.lockLifetimeMillis() / parameters.batchIntervalMillis());
+        long minHeight = Math.max(0, funding.height() - batchCount);
         for (long height = funding.height(); height >= minHeight; height--) {
             for (int committeeId : context.committees().listCommitteeIds()) {
                 LockTerms terms = context.schedule()
@@ -76,7 +95,7 @@ final class FundingRestorer {
                         parameters.networkId(),
                         store.state.owner,
                         funding.nonce(),
-                        new Operation.FundLocks(List.of(new LockOrder(terms, funding.amount()))),
+                        new Operation.FundLocks(limit.splitAmount(terms, funding.amount())),
                         signature);
                 if (candidate.id().equals(funding.operationId())) {
                     return Optional.of(

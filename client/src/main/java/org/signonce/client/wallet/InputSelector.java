@@ -54,11 +54,18 @@ final class InputSelector {
 
     /** Returns the inputs of spends that take up to {@code maxAmount} in all from {@code locks}, which have unsigned coins. */
     static List<List<Input>> splitIntoSpends(List<HeldLock> locks, long maxAmount) {
+        return splitIntoSpends(locks, maxAmount, Long.MAX_VALUE);
+    }
+
+    /** Each spend takes at most {@code maxSpendAmount}. A lock is in one spend at most, so it may keep coins. */
+    static List<List<Input>> splitIntoSpends(List<HeldLock> locks, long maxAmount, long maxSpendAmount) {
         List<List<Input>> spends = new ArrayList<>();
         long budget = maxAmount;
         for (List<HeldLock> group : groupByCommittee(locks)) {
-            for (int start = 0; start < group.size() && budget > 0; start += Spend.MAX_INPUTS) {
-                spends.add(takeInputs(group.subList(start, group.size()), budget));
+            for (int start = 0;
+                    start < group.size() && budget > 0;
+                    start += spends.getLast().size()) {
+                spends.add(takeInputs(group.subList(start, group.size()), Math.min(budget, maxSpendAmount)));
                 budget -= sumAmounts(spends.getLast());
             }
         }

@@ -14,6 +14,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.RegistryDetails;
@@ -60,7 +61,10 @@ final class LedgerReader {
         int partition = selectPartition();
         CompletableFuture<Void> time = Futures.<PartitionStatus>call(callback -> ledger.getStatus(partition, callback))
                 .thenAccept(this::applyTime);
-        return CompletableFuture.allOf(time, readRegistry(partition), readDebts())
+        CompletableFuture<Void> lockLimit = Futures.<LockLimit>call(
+                        callback -> ledger.getLockLimit(partition, callback))
+                .thenAccept(limit -> state.lockLimit = limit);
+        return CompletableFuture.allOf(time, readRegistry(partition), readDebts(), lockLimit)
                 .thenCompose(_ -> readFunds(1));
     }
 

@@ -11,7 +11,6 @@ import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.api.ledger.Decision;
-import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -19,6 +18,9 @@ import org.signonce.protocol.crypto.SigningKey;
 
 /** A wallet's signed ledger operations: funding locks from its account and its returns, and reclaiming them. */
 final class LockFunder {
+    /** The rest of a return balance waits for the next refresh. */
+    private static final int MAX_RETURN_LOCKS = 64;
+
     private final LedgerClient ledger;
     private final WalletStore store;
     private final WalletState state;
@@ -36,12 +38,21 @@ final class LockFunder {
         this.parameters = context.schedule().parameters();
     }
 
-    /** Moves a committee's whole return balance into a lock. Another device may have moved it, which the next refresh shows. */
+    /** Moves a committee's return balance into locks. Another device may have moved it, which the next refresh shows. */
     CompletableFuture<Void> lockReturns(int committeeId, long amount, LockTerms terms) {
-        SignedOperation funding =
-                ledger.signOperation(new Operation.MoveReturns(committeeId, new Payee.NewLock(terms), amount), key);
-        state.fundings.put(funding.id(), funding);
-        return store.commitState().thenCompose(_ -> submitFunding(funding)).thenAccept(_ -> {});
+        List<SignedOperation> fundings =
+                state
+                        .lockLimit
+                        .splitAmount(terms, Math.min(amount, state.lockLimit.getCapacity(MAX_RETURN_LOCKS)))
+                        .stream()
+                        .map(order -> ledger.signOperation(
+                                new Operation.MoveReturns(committeeId, new Payee.NewLock(terms), order.amount()), key))
+                        .toList();
+        fundings.forEach(funding -> state.fundings.put(funding.id(), funding));
+        return store.commitState()
+                .thenCompose(_ -> Futures.collect(
+                        fundings.stream().map(this::submitFunding).toList()))
+                .thenAccept(_ -> {});
     }
 
     /** Moves a return balance that no committee can take to the account, from which the wallet locks it later. */
@@ -68,8 +79,15 @@ final class LockFunder {
 
     /** Logs the operation first, so that a retry after a crash or timeout cannot fund a second lock. */
     CompletableFuture<Lock> fundLock(LockTerms terms, long amount, @Nullable String requestKey, long nonce) {
+        long maxAmount = state.lockLimit.getCapacity(Operation.FundLocks.MAX_LOCKS);
+        if (amount > maxAmount) {
+            throw new WalletException(
+                    WalletException.Code.REFUSED,
+                    "this network's largest lock is %d, so one funding is at most %d, got %d"
+                            .formatted(state.lockLimit.maxAmount(), maxAmount, amount));
+        }
         SignedOperation funding = SignedOperation.sign(
-                state.networkId, new Operation.FundLocks(List.of(new LockOrder(terms, amount))), nonce, key);
+                state.networkId, new Operation.FundLocks(state.lockLimit.splitAmount(terms, amount)), nonce, key);
         state.fundings.put(funding.id(), funding);
         if (requestKey != null) {
             state.requests.addRequest(requestKey, new RequestTable.Request(funding, false, List.of()));
@@ -82,7 +100,7 @@ final class LockFunder {
     Optional<CompletableFuture<Lock>> repeatFunding(String requestKey, long amount) {
         return Optional.ofNullable(state.requests.findRequest(requestKey)).map(request -> {
             SignedOperation funding = request.funding();
-            if (getLock(funding).amount() != amount) {
+            if (sumLocks(funding) != amount) {
                 throw RequestTable.createReuseError(requestKey);
             }
             return completeFunding(funding);
@@ -91,6 +109,12 @@ final class LockFunder {
 
     private Lock getLock(SignedOperation funding) {
         return funding.getFundedLocks(state.networkId).getFirst();
+    }
+
+    private long sumLocks(SignedOperation funding) {
+        return funding.getFundedLocks(state.networkId).stream()
+                .mapToLong(Lock::amount)
+                .sum();
     }
 
     private CompletableFuture<Lock> completeFunding(SignedOperation funding) {
@@ -102,11 +126,9 @@ final class LockFunder {
                                 : WalletException.Code.REFUSED,
                         outcome == Outcome.INSUFFICIENT_FUNDS
                                 ? "the account has %d available, which is less than %d; pay into the account first"
-                                        .formatted(
-                                                state.accountBalance,
-                                                getLock(funding).amount())
+                                        .formatted(state.accountBalance, sumLocks(funding))
                                 : "the ledger refused to lock amount=%d: %s"
-                                        .formatted(getLock(funding).amount(), outcome.getExternalName()));
+                                        .formatted(sumLocks(funding), outcome.getExternalName()));
             }
             return getLock(funding);
         });
@@ -152,14 +174,19 @@ final class LockFunder {
     }
 
     private void applyFunding(SignedOperation funding, long height) {
-        Lock lock = getLock(funding);
-        HeldLock held = state.addLock(lock, true);
+        List<HeldLock> locks = funding.getFundedLocks(state.networkId).stream()
+                .map(lock -> state.addLock(lock, true))
+                .toList();
+        long amount = sumLocks(funding);
         if (funding.operation() instanceof Operation.MoveReturns move) {
-            state.returnBalances.remove(move.committeeId());
+            state.returnBalances.computeIfPresent(
+                    move.committeeId(), (_, balance) -> balance > amount ? balance - amount : null);
             return;
         }
-        held.confirmationTimeMillis = parameters.getBatchTimeMillis(height + parameters.confirmationDepth() - 1);
-        state.debitAccount(lock.amount());
-        store.recordLock(HistoryEntry.Kind.TOP_UP, lock);
+        long confirmationTimeMillis = parameters.getBatchTimeMillis(height + parameters.confirmationDepth() - 1);
+        locks.forEach(held -> held.confirmationTimeMillis = confirmationTimeMillis);
+        state.debitAccount(amount);
+        Lock first = locks.getFirst().lock;
+        store.recordLock(HistoryEntry.Kind.TOP_UP, new Lock(first.terms(), amount, first.fundingId()));
     }
 }

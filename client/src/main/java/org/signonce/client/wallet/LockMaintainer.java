@@ -10,6 +10,7 @@ import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.ledger.Operation;
 
 /** One step of the care for a wallet's locks: repeats transfers, queues reclaims, renews, merges and tops up. */
 record LockMaintainer(
@@ -92,7 +93,10 @@ record LockMaintainer(
         CompletableFuture<?> topUp = getTopUpAmount() == 0
                 ? CompletableFuture.completedFuture(null)
                 : refresher.runTask(() -> {
-                    long amount = context.store().state.fundings.isEmpty() ? getTopUpAmount() : 0;
+                    WalletState state = context.store().state;
+                    long amount = state.fundings.isEmpty()
+                            ? Math.min(getTopUpAmount(), state.lockLimit.getCapacity(Operation.FundLocks.MAX_LOCKS))
+                            : 0;
                     return amount == 0
                             ? CompletableFuture.completedFuture(null)
                             : funder.fundLock(terms, amount).thenAccept(_ -> {});

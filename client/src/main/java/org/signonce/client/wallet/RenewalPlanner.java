@@ -58,8 +58,13 @@ final class RenewalPlanner {
         if (staying.size() > MAX_LOCK_COUNT) {
             staying.sort(InputSelector.LARGEST_FIRST);
             for (List<HeldLock> group : partitionByWithdrawal(staying)) {
-                if (group.size() > UNMERGED_LOCK_COUNT + 1) {
-                    moving.addAll(group.subList(UNMERGED_LOCK_COUNT, group.size()));
+                // Any two of these fit into one new lock, so each merge reduces the number of locks.
+                List<HeldLock> mergeable = group.stream()
+                        .skip(UNMERGED_LOCK_COUNT)
+                        .filter(held -> held.getUnsignedAmount() <= state.lockLimit.maxAmount() / 2)
+                        .toList();
+                if (mergeable.size() > 1) {
+                    moving.addAll(mergeable);
                 }
             }
         }
@@ -73,7 +78,7 @@ final class RenewalPlanner {
         List<List<Input>> moves = new ArrayList<>();
         long budget = Math.max(urgentAmount, Math.ceilDiv(totalAmount, 2));
         for (List<HeldLock> group : partitionByWithdrawal(moving)) {
-            moves.addAll(InputSelector.splitIntoSpends(group, budget));
+            moves.addAll(InputSelector.splitIntoSpends(group, budget, state.lockLimit.maxAmount()));
             budget -= InputSelector.sumUnsigned(group);
         }
         return moves;

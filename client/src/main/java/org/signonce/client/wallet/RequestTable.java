@@ -40,8 +40,8 @@ final class RequestTable implements Encodable {
     record Request(SignedOperation funding, boolean isAnswered, List<Hash> movedLockIds) {
         /** Returns the locks that hold or held the funding's coins. */
         List<Hash> listLockIds(NetworkId networkId) {
-            Hash fundedId = funding.getFundedLocks(networkId).getFirst().computeId(networkId);
-            return Stream.concat(Stream.of(fundedId), movedLockIds.stream()).toList();
+            Stream<Hash> fundedIds = funding.getFundedLocks(networkId).stream().map(lock -> lock.computeId(networkId));
+            return Stream.concat(fundedIds, movedLockIds.stream()).toList();
         }
     }
 

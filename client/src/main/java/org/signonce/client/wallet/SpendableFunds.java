@@ -7,10 +7,15 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.LockLimit;
 
 /** Finds the coins for an amount, waits briefly for coins that are moving, and explains a shortfall. */
 record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintenance maintenance) {
     private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
+    /** After its merges, a wallet can pay as much at once as this many full locks hold. */
+    private static final int MIN_MERGED_CAPACITY_LOCKS = 3;
 
     List<Input> selectInputs(long amount) {
         List<Input> inputs = findInputs(amount);
@@ -104,6 +109,13 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
 
     private WalletException explainShortfall(long amount) {
         Balance balance = BalanceCalculator.computeBalance(context);
+        LockLimit limit = context.store().state.lockLimit;
+        if (balance.spendable() >= amount && amount > limit.getCapacity(MIN_MERGED_CAPACITY_LOCKS)) {
+            return new WalletException(
+                    WalletException.Code.FRAGMENTED_FUNDS,
+                    "the wallet has %d, but one payment takes at most %d locks, and this network's largest lock is %d; pay %d in parts"
+                            .formatted(balance.spendable(), Spend.MAX_INPUTS, limit.maxAmount(), amount));
+        }
         if (balance.spendable() >= amount) {
             return new WalletException(
                     WalletException.Code.FRAGMENTED_FUNDS,

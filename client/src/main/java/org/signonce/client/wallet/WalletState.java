@@ -17,6 +17,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -65,6 +66,9 @@ final class WalletState implements Encodable {
 
     /** The ledger time by which the account includes {@link #relockAmount}. */
     long relockTimeMillis;
+
+    /** As of the last refresh. It is not stored. */
+    LockLimit lockLimit = LockLimit.NONE;
 
     /** The part of the account that no top-up may take, because a redemption needs it. It is not stored. */
     long redeemingAmount;

@@ -25,6 +25,7 @@ import org.signonce.protocol.api.ledger.CoinUse;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
@@ -183,6 +184,9 @@ public final class QueryService {
                             ErrorCode.NOT_FOUND, "no transfer is registered with paymentId=" + query.paymentId())
                     : new CallResult.Success<>(spend);
         });
+        serve(
+                LockLimit.GET_LOCK_LIMIT,
+                _ -> new CallResult.Success<>(partition.getView().getRegistry().getLockLimit()));
         var supply = new SupplyQueries(partition);
         serve(BankMethods.GET_MINTERS, _ -> supply.getMinters());
         serve(BankMethods.GET_MINT, supply::getMint);

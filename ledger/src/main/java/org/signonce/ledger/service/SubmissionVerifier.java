@@ -210,6 +210,7 @@ final class SubmissionVerifier {
             // The operations of an acquirer wait for version 3 instead.
             case Operation.Issue _,
                     Operation.BankOperation _,
+                    Operation.SetLockLimit _,
                     Operation.Transfer _,
                     Operation.FundLocks _,
                     Operation.Reclaim _,

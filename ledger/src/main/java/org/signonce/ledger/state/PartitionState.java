@@ -46,6 +46,7 @@ import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.EarlyReversalPage;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -161,6 +162,7 @@ public final class PartitionState {
      */
     public boolean awaitsRules(Operation operation) {
         if (operation instanceof Operation.BankOperation
+                || operation instanceof Operation.SetLockLimit
                 || operation instanceof Operation.ReverseSigned
                 || operation instanceof Operation.RegisterTransfer) {
             return !data.batch().isVersion5();
@@ -350,6 +352,7 @@ public final class PartitionState {
             data.bonds().saveEndedClaims(writer);
             holds.save(writer);
             supply.saveBankState(writer);
+            writer.write(data.registry().getLockLimit());
         }
     }
 
@@ -376,6 +379,7 @@ public final class PartitionState {
             data.bonds().restoreEndedClaims(reader);
             holds.restore(reader);
             supply.restoreBankState(reader);
+            data.registry().setLockLimit(LockLimit.readFrom(reader));
         }
     }
 
@@ -504,6 +508,11 @@ public final class PartitionState {
             case Credit.Registration(PublicKey _, Operation.MinterChange change) -> {
                 if (!isCoordinator()) {
                     supply.getMinters().applyChange(change);
+                }
+            }
+            case Credit.Registration(PublicKey _, Operation.SetLockLimit(LockLimit limit)) -> {
+                if (!isCoordinator()) {
+                    data.registry().setLockLimit(limit);
                 }
             }
             case Credit.AcquirerChange change -> {

@@ -25,6 +25,7 @@ import org.signonce.protocol.api.ledger.ContinuedPaymentQuery;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.MovementQuery;
@@ -173,6 +174,7 @@ public final class AccessTable {
                     define(LedgerMethods.POLL_EVIDENCE, Kind.OPEN, ANYONE),
                     restrict(LedgerMethods.GET_SPENT_RANGES, List.of(LOCK_OPERATOR, AUDITOR)),
                     define(LedgerMethods.GET_POLICY, Kind.OPEN, ANYONE),
+                    define(LockLimit.GET_LOCK_LIMIT, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_BOND_DETAILS, Kind.OPEN, ANYONE),
                     restrictToAccount(LedgerMethods.GET_ACCOUNT_DETAILS, account -> account),
                     restrict(LedgerMethods.GET_SPEND_DETAILS, List.of(SPEND_PARTY, ACQUIRER, AUDITOR)),

@@ -21,6 +21,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.AcquirerStatus;
+import org.signonce.protocol.api.ledger.BankMethods;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.ClaimTotals;
@@ -35,6 +36,7 @@ import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockIdPage;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.LockReference;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.MovementPage;
@@ -69,6 +71,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.deferred.DeferredMethods;
+import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -144,9 +147,38 @@ public final class LedgerClient {
                                 partition,
                                 LedgerMethods.SUBMIT_OPERATIONS,
                                 SignedOperation.LIST_CODEC.encode(chunk),
-                                result -> onDecided.accept(result.map(Receipt::decisions))),
+                                result -> explainOldRules(partition, chunk, result.map(Receipt::decisions), onDecided)),
                         callback)
                 .start(environment, routing::getOperationPartition);
+    }
+
+    /** A primary of release 0.4.0 cannot decode the bank operations and the lock limit. They can succeed after its upgrade. */
+    private void explainOldRules(
+            int partition,
+            List<SignedOperation> operations,
+            CallResult<List<Decision>> result,
+            Consumer<CallResult<List<Decision>>> callback) {
+        boolean mayBeUnknown = result instanceof CallResult.Failure<List<Decision>> failure
+                && failure.code() == ErrorCode.MALFORMED
+                && operations.stream()
+                        .map(SignedOperation::operation)
+                        .anyMatch(operation -> operation instanceof Operation.BankOperation
+                                || operation instanceof Operation.SetLockLimit);
+        if (!mayBeUnknown) {
+            callback.accept(result);
+            return;
+        }
+        getPolicy(
+                partition,
+                CallResult.forwardFailure(
+                        callback,
+                        policy -> callback.accept(
+                                policy.rulesVersion() < BankMethods.RULES_VERSION
+                                        ? new CallResult.Failure<>(
+                                                ErrorCode.UNAVAILABLE,
+                                                "this needs ledger rules version %d, which starts a few batches after every ledger node is upgraded"
+                                                        .formatted(BankMethods.RULES_VERSION))
+                                        : result)));
     }
 
     /** Submits an encoded {@link CertificateBundle} whose spends all belong to {@code partition}. */
@@ -431,6 +463,19 @@ public final class LedgerClient {
     /** Asks one partition, whose copy of the policy is complete up to the last batch. */
     public void getPolicy(int partition, Consumer<CallResult<NetworkPolicy>> callback) {
         caller.call(partition, LedgerMethods.GET_POLICY, Empty.INSTANCE, callback);
+    }
+
+    /** A ledger of release 0.4.0 lacks the method, and has no limit. */
+    public void getLockLimit(int partition, Consumer<CallResult<LockLimit>> callback) {
+        caller.callOnce(partition, LockLimit.GET_LOCK_LIMIT, Empty.INSTANCE, TIME_QUERY_TIMEOUT, result -> {
+            if (!(result instanceof CallResult.Failure<LockLimit> failure)) {
+                callback.accept(result);
+            } else if (failure.code() == ErrorCode.UNKNOWN_METHOD) {
+                callback.accept(new CallResult.Success<>(LockLimit.NONE));
+            } else {
+                caller.call(partition, LockLimit.GET_LOCK_LIMIT, Empty.INSTANCE, callback);
+            }
+        });
     }
 
     public void getBondDetails(PublicKey operator, Consumer<CallResult<BondDetails>> callback) {

@@ -52,6 +52,7 @@ public record LedgerRouting(NetworkDirectory directory) {
             case Operation.ReleaseBond _,
                     Operation.Mint _,
                     Operation.MinterChange _,
+                    Operation.SetLockLimit _,
                     Operation.RegisterReversalKey _,
                     Operation.RevokeReversalKey _,
                     Operation.RegisterAcquirer _,

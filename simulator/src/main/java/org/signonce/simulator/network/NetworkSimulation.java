@@ -89,6 +89,11 @@ public final class NetworkSimulation {
         return runModified(seed, testbed -> testbed.hasBank = true);
     }
 
+    /** Like {@link #runSeed}, with a largest lock. */
+    public static Map<String, Long> runLockLimitSeed(long seed) {
+        return runModified(seed, testbed -> testbed.hasLockLimit = true);
+    }
+
     /** Like {@link #runSeed}, but first lets {@code modification} add observers or defects. */
     public static Map<String, Long> runModified(long seed, Consumer<Testbed> modification) {
         return runScenario(seed, NetworkScenario::draw, modification);
@@ -117,6 +122,10 @@ public final class NetworkSimulation {
         servers.start();
         fundAccounts();
         long firstFundedHeight = receipts.getSealedHeight();
+        var lockLimit = new LockLimitCheck(testbed, blockingLedger);
+        if (testbed.hasLockLimit) {
+            lockLimit.setLimit();
+        }
         runTraffic();
         checkRecovery();
         respendSettledCoins();
@@ -139,6 +148,9 @@ public final class NetworkSimulation {
             bank.checkSupply();
         }
         audit.checkBatches(firstFundedHeight, bank == null ? _ -> 0 : bank::sumChanges);
+        if (testbed.hasLockLimit) {
+            lockLimit.checkLocks();
+        }
         new PolicyCheck(testbed, blockingLedger).closeCommittees();
         testbed.counters.add("events", testbed.simulation.getEventCount());
         testbed.counters.add("simulated_seconds", testbed.simulation.getNowNanos() / 1_000_000_000);

@@ -6,6 +6,8 @@ enum Rule {
     PAID_IN_FULL,
     /** The ledger registers no committee and creates no lock below the floor on 2k - n or the minimum bond. */
     COMMITTEE_POLICY,
+    /** The ledger creates no lock above the issuer's limit. */
+    LOCK_LIMIT,
     /** Where 2k - n is below 3, coins get no honest vote and no acceptance from 5 s after their certificate's receipt. */
     SETTLED_COINS,
     /** The settlement feed lets guarantors forget only coins that a certificate, a release or a reclaim has consumed. */

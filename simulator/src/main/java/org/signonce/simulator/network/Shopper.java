@@ -106,7 +106,8 @@ final class Shopper {
     }
 
     void sendTo(Shopper recipient) {
-        long amount = testbed.random.nextLong(1, MAX_PRICE);
+        long amount =
+                testbed.random.nextLong(1, testbed.hasLockLimit ? 3 * LockLimitCheck.LIMIT.maxAmount() : MAX_PRICE);
         Instance instance = drawInstance();
         RandomGenerator random = instance.environment().getRandom();
         runWalletTask(

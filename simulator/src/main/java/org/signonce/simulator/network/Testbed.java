@@ -66,6 +66,9 @@ public final class Testbed {
     /** Whether money enters and leaves by bank reference during the traffic. */
     public boolean hasBank;
 
+    /** Whether the issuer sets a largest lock before the traffic. */
+    public boolean hasLockLimit;
+
     /** If set, the watchtowers forget a vote after a second, as they do after 15 s at the peak rate. */
     boolean hasShortVoteRetention;
 

@@ -110,6 +110,11 @@ class RuleMutationTest {
         return switch (rule) {
             case PAID_IN_FULL -> new Mutant(HONEST, testbed -> withholdLockPayments(testbed, Outcome.SETTLED));
             case COMMITTEE_POLICY -> new Mutant(HONEST, RuleMutationTest::ignorePolicyChanges);
+            case LOCK_LIMIT ->
+                new Mutant(HONEST, testbed -> {
+                    testbed.hasLockLimit = true;
+                    approveWithoutEffect(testbed, Operation.SetLockLimit.class::isInstance);
+                });
             case SETTLED_COINS -> new Mutant(EQUIVOCATING, RuleMutationTest::dropSpendFeed);
             case TREE_RECEIPTS -> new Mutant(HONEST, RuleMutationTest::ignoreGapsInReceipts);
             case RESERVE -> new Mutant(HONEST, RuleMutationTest::approveUncoveredTransfers);

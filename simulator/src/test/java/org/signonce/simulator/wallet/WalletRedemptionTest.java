@@ -13,6 +13,7 @@ import org.signonce.client.wallet.Redemption;
 import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.api.ledger.BankReference;
+import org.signonce.protocol.api.ledger.Operation;
 
 class WalletRedemptionTest {
     private static final BankReference REFERENCE = new BankReference("out-1");
@@ -75,6 +76,14 @@ class WalletRedemptionTest {
 
         assertThat(other).isCompleted();
         device.synchronizeRepeatedly(3, 100);
+    }
+
+    @Test
+    void ledgerOfThePreviousVersionGivesARetryableError() {
+        var old = new Shop(new OldLedgerFixture(/* isUpgraded= */ false).createTestbed());
+
+        assertThatThrownBy(() -> old.ledger.tryOperation(new Operation.Redeem(REFERENCE, 1), old.merchantKey))
+                .hasMessageContainingAll("UNAVAILABLE", "rules version 5");
     }
 
     private void assertRefused(Shop.Device device, long amount, WalletException.Code code) {

@@ -7,6 +7,7 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.HoldState;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.Minter;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -157,6 +158,14 @@ public final class Entries {
     public static Encodable encodeMinterChange(Hash operationId, PublicKey signer, Minter minter) {
         Encodable movement = encodeMovement(23, operationId, signer, minter.key(), minter.cap());
         return writer -> writer.write(movement).writeBoolean(minter.isRevoked());
+    }
+
+    public static Encodable encodeLockSplit(Spend spend, LockLimit limit) {
+        return writer -> writer.writeByte(25)
+                .write(spend.id())
+                .write(spend.payee())
+                .writeVarint(spend.amount())
+                .write(limit);
     }
 
     private static Encodable encodeMovement(int tag, Hash id, PublicKey source, PublicKey target, long amount) {

@@ -90,6 +90,7 @@ public final class FinalRefusals {
                 List.of(signed.id());
             case Operation.Issue _,
                     Operation.MinterChange _,
+                    Operation.SetLockLimit _,
                     Operation.ReleaseBond _,
                     Operation.RegisterAcquirer _,
                     Operation.RegisterOperator _,

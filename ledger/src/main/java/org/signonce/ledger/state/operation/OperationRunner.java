@@ -28,6 +28,7 @@ import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
@@ -133,6 +134,7 @@ public final class OperationRunner {
                 runAsIssuer(signed, () -> registerCommittee(signed, registration.committee()));
             case Operation.SetMinQuorumOverlap(int quorumOverlap) ->
                 runAsIssuer(signed, () -> policy.setMinQuorumOverlap(quorumOverlap));
+            case Operation.SetLockLimit(LockLimit limit) -> runAsIssuer(signed, () -> setLockLimit(signed, limit));
             case Operation.SetMinBond(long amount) -> runAsIssuer(signed, () -> policy.setMinBond(amount));
             case Operation.RetireCommittee retirement ->
                 runAsIssuer(signed, () -> retireCommittee(signed, retirement.committeeId()));
@@ -235,7 +237,7 @@ public final class OperationRunner {
     }
 
     private Outcome fundLocks(SignedOperation signed, Operation.FundLocks funding) {
-        if (!funding.orders().stream().allMatch(order -> registry.permitsTerms(order.terms()))) {
+        if (!funding.orders().stream().allMatch(order -> registry.permitsLock(order.terms(), order.amount()))) {
             return Outcome.INVALID_TERMS;
         }
         long amount = funding.getTotalAmount();
@@ -265,7 +267,7 @@ public final class OperationRunner {
         if (!move.payee().key().equals(signed.signer())) {
             return Outcome.UNAUTHORIZED;
         }
-        if (move.payee() instanceof Payee.NewLock(LockTerms terms) && !registry.permitsTerms(terms)) {
+        if (move.payee() instanceof Payee.NewLock(LockTerms terms) && !registry.permitsLock(terms, move.amount())) {
             return Outcome.INVALID_TERMS;
         }
         if (!returns.tryDebit(signed.signer(), move.committeeId(), move.amount())) {
@@ -346,6 +348,12 @@ public final class OperationRunner {
         return registry.getCommitteesById().containsKey(committeeId)
                 ? updateRegistry(signed)
                 : Outcome.UNKNOWN_COMMITTEE;
+    }
+
+    private Outcome setLockLimit(SignedOperation signed, LockLimit limit) {
+        registry.setLockLimit(limit);
+        batch.broadcast(new Credit.Registration(signed.signer(), signed.operation()));
+        return Outcome.APPLIED;
     }
 
     /** Updates this partition's copy at once, so that later operations of the same batch can build on it. */

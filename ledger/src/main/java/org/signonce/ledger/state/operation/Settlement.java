@@ -35,6 +35,7 @@ import org.signonce.protocol.Payee;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -115,11 +116,7 @@ public final class Settlement {
             addSpendEntry(arrival, decision, outcomeIds);
             List<Encodable> partialPayments = claims.recordClaim(arrival, inputLocks, annotation, equivocators);
             if (!partialPayments.isEmpty()) {
-                // The log does not hold these entries, so they need a block of their own.
-                batch.flushSpendEntries(arrival.logPosition(), outcomeIds);
-                Arrays.fill(outcomeIds, (byte) 0);
-                partialPayments.forEach(batch::addEntry);
-                batch.flushEntries();
+                addInlineEntries(arrival, partialPayments, outcomeIds);
             }
             return decision;
         }
@@ -132,7 +129,21 @@ public final class Settlement {
         decision = batch.decide(creditPayee(arrival, annotation));
         spends.recordSettlement(arrival, inputLocks, decision);
         addSpendEntry(arrival, decision, outcomeIds);
+        LockLimit limit = registry.getLockLimit();
+        if (spend.amount() > limit.maxAmount()
+                && decision.outcome() == Outcome.SETTLED
+                && spend.payee() instanceof Payee.NewLock) {
+            addInlineEntries(arrival, List.of(Entries.encodeLockSplit(spend, limit)), outcomeIds);
+        }
         return decision;
+    }
+
+    /** The log does not hold {@code entries}, so they need a block of their own. */
+    private void addInlineEntries(Arrival arrival, List<Encodable> entries, byte[] outcomeIds) {
+        batch.flushSpendEntries(arrival.logPosition(), outcomeIds);
+        Arrays.fill(outcomeIds, (byte) 0);
+        entries.forEach(batch::addEntry);
+        batch.flushEntries();
     }
 
     /** Makes the operators liable that only this further certificate of a claim convicts. */
@@ -202,9 +213,12 @@ public final class Settlement {
 
     private Outcome createPayeeLock(Spend spend) {
         Lock payeeLock = Objects.requireNonNull(spend.getPayeeLock());
-        if (registry.permitsTerms(payeeLock.terms())) {
+        // The owner's wallet expects exactly the lock that it has signed, and would merge split locks again.
+        int maxLockCount = payeeLock.owner().equals(spend.owner()) ? 1 : Spend.MAX_INPUTS;
+        LockLimit limit = registry.getLockLimit();
+        if (registry.permitsTerms(payeeLock.terms()) && spend.amount() <= limit.getCapacity(maxLockCount)) {
             if (batch.isVersion3()) {
-                certifiedLocks.sendLock(payeeLock);
+                limit.splitLock(networkId, payeeLock).forEach(certifiedLocks::sendLock);
             } else {
                 batch.createLock(payeeLock);
             }

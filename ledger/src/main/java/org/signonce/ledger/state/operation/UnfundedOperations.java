@@ -68,6 +68,7 @@ public record UnfundedOperations(PartitionData data, PublicKey issuerKey, MoneyS
                     Operation.ReleaseBond _,
                     Operation.Issue _,
                     Operation.MinterChange _,
+                    Operation.SetLockLimit _,
                     Operation.RegisterAcquirer _,
                     Operation.RegisterOperator _,
                     Operation.RegisterCommittee _,

@@ -14,6 +14,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Evidence;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
@@ -41,6 +42,7 @@ public final class RegistryReplica {
     private Map<Integer, Committee> committeesById = Map.of();
 
     private Credit.Policy policy;
+    private LockLimit lockLimit = LockLimit.NONE;
 
     public RegistryReplica(NetworkDirectory directory, OpenBatch batch) {
         this.parameters = directory.parameters();
@@ -136,6 +138,19 @@ public final class RegistryReplica {
                 .filter(committee -> committee.operators().contains(operator))
                 .mapToLong(committee -> getLiabilityEndHeight(committee.id()))
                 .reduce(1, Math::max);
+    }
+
+    public LockLimit getLockLimit() {
+        return lockLimit;
+    }
+
+    public void setLockLimit(LockLimit lockLimit) {
+        this.lockLimit = lockLimit;
+    }
+
+    /** Returns whether the open batch may create a lock with {@code terms} and {@code amount}. */
+    public boolean permitsLock(LockTerms terms, long amount) {
+        return amount <= lockLimit.maxAmount() && permitsTerms(terms);
     }
 
     /** Returns whether the open batch may create a lock with {@code terms}. */

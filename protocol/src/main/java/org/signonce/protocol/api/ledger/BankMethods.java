@@ -8,6 +8,9 @@ import org.signonce.protocol.rpc.Method;
 
 /** The ledger methods about money that enters and leaves the network. They exist from release 0.5.0 on. */
 public final class BankMethods {
+    /** The first rules version under which the ledger runs a {@link Operation.BankOperation}. */
+    public static final int RULES_VERSION = 5;
+
     /** The most minting keys that the issuer can register, revoked ones included. */
     public static final int MAX_MINTERS = 4096;
 

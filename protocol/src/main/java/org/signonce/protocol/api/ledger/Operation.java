@@ -53,6 +53,7 @@ public sealed interface Operation extends Encodable {
             case Mint.TAG -> new Mint(BankReference.readFrom(reader), PublicKey.readFrom(reader), reader.readVarint());
             case Redeem.TAG -> new Redeem(BankReference.readFrom(reader), reader.readVarint());
             case SetMinter.TAG -> new SetMinter(PublicKey.readFrom(reader), reader.readVarint());
+            case SetLockLimit.TAG -> new SetLockLimit(LockLimit.readFrom(reader));
             case RevokeMinter.TAG -> new RevokeMinter(PublicKey.readFrom(reader));
             default -> throw new DecodeException("unknown operation tag " + tag);
         };
@@ -393,6 +394,16 @@ public sealed interface Operation extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeVarint(quorumOverlap);
+        }
+    }
+
+    /** Sets the largest new lock from the next batch on. The issuer signs. It needs rules version 5. */
+    record SetLockLimit(LockLimit limit) implements Operation {
+        private static final int TAG = 24;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(limit);
         }
     }
 

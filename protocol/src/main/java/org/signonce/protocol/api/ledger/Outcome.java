@@ -14,7 +14,7 @@ public enum Outcome implements Encodable {
     APPLIED(1),
     /** The inputs are spent, and the payee's account or new lock receives the amount. */
     SETTLED(2),
-    /** The inputs are spent. The new lock's terms were invalid, so its owner's account receives the amount. */
+    /** The inputs are spent. The new lock's terms or amount were invalid, so its owner's account receives the amount. */
     SETTLED_TO_ACCOUNT(3),
     /** The inputs are spent. The spend was voided earlier, so the owner's account receives the amount. */
     RETURNED(4),
@@ -48,7 +48,7 @@ public enum Outcome implements Encodable {
     /** The available balance does not cover a debit, or a refund after the reversal window. */
     INSUFFICIENT_FUNDS(41),
     /**
-     * The committee of a new lock is not open, or the fallback time has passed or is too distant. Also a new committee
+     * The committee of a new lock is not open, its amount exceeds the limit, or the fallback time has passed or is too distant. Also a new committee
      * that is below the policy, a change of the policy that the ledger does not permit, and a revoked reversal key.
      */
     INVALID_TERMS(42),

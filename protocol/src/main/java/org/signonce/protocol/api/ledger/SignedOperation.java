@@ -59,15 +59,16 @@ public record SignedOperation(PublicKey signer, long nonce, Operation operation,
         return writer.writeByte(VERSION).write(signer).writeLong(nonce).write(operation);
     }
 
+    public static Hash computeFundingId(NetworkId networkId, Hash sourceId, int lockIndex) {
+        return networkId.hash(FUNDING_DOMAIN, new ByteWriter().write(sourceId).writeVarint(lockIndex));
+    }
+
     /** Returns the locks that this operation creates, in the order of its orders; empty for other operations. */
     public List<Lock> getFundedLocks(NetworkId networkId) {
         List<Lock> locks = new ArrayList<>();
         if (operation instanceof Operation.FundLocks(List<LockOrder> orders)) {
-            ByteWriter body = new ByteWriter();
             for (LockOrder order : orders) {
-                Hash fundingId =
-                        networkId.hash(FUNDING_DOMAIN, body.reset().write(id).writeVarint(locks.size()));
-                locks.add(new Lock(order.terms(), order.amount(), fundingId));
+                locks.add(new Lock(order.terms(), order.amount(), computeFundingId(networkId, id, locks.size())));
             }
         }
         if (operation instanceof Operation.MoveReturns move && move.payee() instanceof Payee.NewLock(LockTerms terms)) {
