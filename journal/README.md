@@ -74,6 +74,7 @@ and mark the entries that it supersedes.
 - [Ledger batches, bonds and mirrors](decisions/ledger-batches-and-mirrors.md)
 - [Ledger history: index, archive and repair](decisions/ledger-history.md)
 - [The ledger decides which spend pays a request ID](decisions/ledger-registers-transfers.md)
+- [Known issues that were examined again, and what a fix would take](decisions/open-issues-without-a-fix.md)
 - [Changing the ledger's rules under signed batches](decisions/ledger-rules-version.md)
 - [Ledger storage: memory for live locks, disk for history](decisions/ledger-storage.md). **Superseded in part** by [Ledger history: index, archive and repair](decisions/ledger-history.md)
 - [The load generator](decisions/load-generator.md)
@@ -190,6 +191,7 @@ and mark the entries that it supersedes.
 - [Evidence for an older spend was late or never published](bugs/late-evidence.md)
 - [A ledger partition that fell behind stayed behind](bugs/late-partition-stayed-late.md)
 - [The money of failed taps returned late](bugs/late-returns.md)
+- [Failed taps filled a ledger partition's event loop](bugs/ledger-loop-under-failed-taps.md)
 - [A partition returned only 10,000 failed taps a second](bugs/ceiling-of-returns.md)
 - [The ledger halted or stalled on ordinary hosts](bugs/ledger-on-ordinary-hosts.md)
 - [Two lock IDs with one 128-bit prefix could get a second vote](bugs/lock-id-collisions.md)

@@ -63,6 +63,8 @@ A first version counted each interval from the last round. That raised the reque
 
 ## Still open
 
+[Later changes](ledger-loop-under-failed-taps.md) removed the second item and most of the last.
+
 - **None of this has run on real machines, and it would not have made that run correct.** Partition 0's loop was full until the deadline, so only the avoided repetitions add capacity there: by the profile, at most a sixth.
   More taps can still fail in an outage than return in two batches, and `ReturnDeadlineTest` keeps that expected failure. More partitions raise the limit.
 - The largest single item in the loop is `ReleasedTaps.listAffectedSpends`, at 13%. It resolves the locks of every reversal again, to find the few whose coins are consumed. The operation could report that itself.
