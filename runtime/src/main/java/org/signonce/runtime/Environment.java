@@ -39,6 +39,14 @@ public interface Environment extends Executor {
     void execute(Runnable task);
 
     /**
+     * Queues one slice of background work, which should take about 200 µs. Slices run in submission order. They yield to
+     * other tasks and to the sockets, but a busy event loop still runs about one each millisecond.
+     */
+    default void executeInBackground(Runnable slice) {
+        execute(slice);
+    }
+
+    /**
      * Runs {@code work} on a worker thread and passes its result to {@code callback} on the event loop. The work must
      * not access mutable state of the state machine. Callbacks of different calls may run in any order, and the caller
      * bounds the number of outstanding calls.

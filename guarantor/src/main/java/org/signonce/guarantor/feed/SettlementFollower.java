@@ -34,9 +34,9 @@ public final class SettlementFollower {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
 
     /** The work for a second of a busy shard, in one step, would delay its votes. */
-    private static final int INPUTS_PER_STEP = 2_048;
+    private static final int INPUTS_PER_STEP = 512;
 
-    private static final Duration STEP_DELAY = Duration.ofMillis(2);
+    private static final Duration NEXT_PAGE_DELAY = Duration.ofMillis(2);
 
     /** With a heap of 5 GiB, the trees of two minutes at 20,000 votes a second fit in this fraction of the table's limit. */
     private static final int TABLE_SHARE_DIVISOR = 32;
@@ -129,7 +129,7 @@ public final class SettlementFollower {
         settler.closeLocks(primary.getConfiguration(), page.closedLocks());
         applyReceipts(
                 page.receipts().iterator(),
-                () -> schedulePoll(primary, partition, page.cursor(), page.hasMore() ? STEP_DELAY : POLL_INTERVAL));
+                () -> schedulePoll(primary, partition, page.cursor(), page.hasMore() ? NEXT_PAGE_DELAY : POLL_INTERVAL));
     }
 
     private void applyReceipts(Iterator<TreeReceipt> receipts, Runnable onApplied) {
@@ -141,7 +141,7 @@ public final class SettlementFollower {
         }
         inputCounter.add(inputCount);
         if (receipts.hasNext()) {
-            environment.schedule(STEP_DELAY, () -> applyReceipts(receipts, onApplied));
+            environment.executeInBackground(() -> applyReceipts(receipts, onApplied));
         } else {
             onApplied.run();
         }

@@ -1,6 +1,7 @@
 package org.signonce.guarantor.member;
 
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.map.Member;
@@ -8,6 +9,7 @@ import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RangeSummary;
 import org.signonce.guarantor.store.ScanCursor;
+import org.signonce.guarantor.store.SlicedPageReader;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Counter;
@@ -139,14 +141,46 @@ final class CopySession {
             passStartState = response.state();
             passBytes = 0;
         }
-        LogEntry.Page locks = response.page().locks();
         // Logged even if it changes nothing: the table may cover more than a replay of the log would.
-        store.write(locks);
+        LogEntry.Page locks = response.page().locks();
+        if (response.state() == MemberState.SERVING) {
+            int sliceBytes = Math.clamp(locks.content().length / 4, 1, SlicedPageReader.SLICE_BYTES);
+            addSlices(store.getTable().splitPage(locks, sliceBytes).iterator(), () -> finishPage(response, startNanos));
+        } else {
+            store.write(locks);
+            requirePage(locks);
+            finishPage(response, startNanos);
+        }
+    }
+
+    private void addSlices(Iterator<LogEntry.Page> slices, Runnable onAdded) {
+        reading = true;
+        environment.executeInBackground(() -> {
+            if (closed) {
+                return;
+            }
+            LogEntry.Page slice = slices.next();
+            store.writeInBackground(slice);
+            requirePage(slice);
+            if (slices.hasNext()) {
+                addSlices(slices, onAdded);
+            } else {
+                reading = false;
+                onAdded.run();
+            }
+        });
+    }
+
+    private void requirePage(LogEntry.Page locks) {
         if (!store.getTable().containsPage(locks)) {
             // The table may have lost records of the shards that this node serves, so the process must end.
             throw new IllegalStateException("the table lacks records of range %s that it has just copied from %s"
                     .formatted(request.range(), request.source().nodeId()));
         }
+    }
+
+    private void finishPage(LockPageResponse response, long startNanos) {
+        LogEntry.Page locks = response.page().locks();
         stepLockCount += locks.lockCount();
         passBytes += locks.content().length;
         copiedBytesCounter.add(locks.content().length);
@@ -173,7 +207,7 @@ final class CopySession {
             Duration delay = Duration.ofSeconds(pageBytes)
                     .dividedBy(request.bytesPerSecond())
                     .minusNanos(environment.getMonotonicNanos() - pageStartNanos);
-            environment.schedule(delay.isNegative() ? Duration.ZERO : delay, () -> store.awaitDurable(proceed));
+            environment.schedule(delay.isNegative() ? Duration.ZERO : delay, () -> store.awaitBackgroundCapacity(proceed));
         } else if (store.getPendingBytes() > MAX_PENDING_LOG_BYTES) {
             store.awaitDurable(proceed);
         } else {

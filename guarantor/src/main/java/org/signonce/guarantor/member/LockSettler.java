@@ -95,7 +95,7 @@ public final class LockSettler {
     void shareSettlements(ShardConfiguration shard, LogEntry.Settlements entry) {
         if (!entry.locks().isEmpty()) {
             // Without the entry, a replay would hold every record of the log at once.
-            store.append(entry);
+            store.appendInBackground(entry);
             sendToMembers(shard, entry, _ -> {});
         }
     }

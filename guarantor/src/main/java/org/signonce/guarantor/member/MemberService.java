@@ -8,6 +8,7 @@ import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RangeSummary;
 import org.signonce.guarantor.store.RecordTable;
+import org.signonce.guarantor.store.SlicedPageReader;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
@@ -17,6 +18,7 @@ import org.signonce.runtime.rpc.Responder;
 /** Serves {@link MemberMethods}. */
 public final class MemberService {
     private static final long MAX_PENDING_LOG_BYTES = 64 << 20;
+    private static final int SETTLEMENTS_PER_SLICE = 256;
 
     private final Environment environment;
     private final GuarantorConfig config;
@@ -37,7 +39,7 @@ public final class MemberService {
         network.register(MemberMethods.SETTLE, (_, request, responder) -> handleSettle(request, responder));
         network.register(MemberMethods.INSPECT, (_, shard, responder) -> responder.respond(replicas.getState(shard)));
         network.register(MemberMethods.SEAL, (_, shard, responder) -> responder.respond(replicas.seal(shard)));
-        network.register(MemberMethods.READ_PAGE, (_, request, responder) -> responder.respond(readPage(request)));
+        network.register(MemberMethods.READ_PAGE, (_, request, responder) -> handleReadPage(request, responder));
         network.register(MemberMethods.GET_FORMAT_STATE, (_, _, responder) -> responder.respond(true));
         network.register(
                 MemberMethods.COPY,
@@ -56,31 +58,52 @@ public final class MemberService {
             return;
         }
         replica.raiseCommittedFloor(request.committedFloorMillis());
-        writeEntry(replica, request.entry(), responder);
+        if (!refuseIfOverloaded(responder)) {
+            store.write(request.entry());
+            store.awaitDurable(() -> acknowledgeWrite(replica, responder));
+        }
     }
 
     private void handleSettle(SettleRequest request, Responder<Empty> responder) {
         Replica replica = replicas.findReplica(request.shardId());
-        if (replica == null || replica.isSealed()) {
+        if (replica == null) {
             refuseWrite(request.shardId(), responder);
-        } else {
-            writeEntry(replica, request.entry(), responder);
+        } else if (!refuseIfOverloaded(responder)) {
+            writeSettlements(replica, request.entry(), 0, responder);
         }
     }
 
-    private void writeEntry(Replica replica, LogEntry entry, Responder<Empty> responder) {
-        if (store.getPendingBytes() > MAX_PENDING_LOG_BYTES) {
-            responder.fail(ErrorCode.OVERLOADED, store.getPendingBytes() + " log bytes await fsync");
-            return;
-        }
-        store.write(entry);
-        store.awaitDurable(() -> {
+    /** The settlements of different locks are independent, so a seal may interrupt them. */
+    private void writeSettlements(Replica replica, LogEntry.Settlements entry, int startIndex, Responder<Empty> responder) {
+        environment.executeInBackground(() -> {
             if (replica.isSealed()) {
                 refuseWrite(replica.getShardId(), responder);
+                return;
+            }
+            int endIndex = Math.min(entry.locks().size(), startIndex + SETTLEMENTS_PER_SLICE);
+            store.writeInBackground(new LogEntry.Settlements(entry.timeSeconds(), entry.locks().subList(startIndex, endIndex)));
+            if (endIndex < entry.locks().size()) {
+                writeSettlements(replica, entry, endIndex, responder);
             } else {
-                responder.respond(Empty.INSTANCE);
+                store.awaitDurableInBackground(() -> acknowledgeWrite(replica, responder));
             }
         });
+    }
+
+    private boolean refuseIfOverloaded(Responder<Empty> responder) {
+        boolean isOverloaded = store.getPendingBytes() > MAX_PENDING_LOG_BYTES;
+        if (isOverloaded) {
+            responder.fail(ErrorCode.OVERLOADED, store.getPendingBytes() + " log bytes await fsync");
+        }
+        return isOverloaded;
+    }
+
+    private void acknowledgeWrite(Replica replica, Responder<Empty> responder) {
+        if (replica.isSealed()) {
+            refuseWrite(replica.getShardId(), responder);
+        } else {
+            responder.respond(Empty.INSTANCE);
+        }
     }
 
     private void refuseWrite(ShardId shardId, Responder<Empty> responder) {
@@ -89,15 +112,31 @@ public final class MemberService {
                 "%s is not an unsealed member of shard %s".formatted(replicas.getSelf(), shardId));
     }
 
-    private LockPageResponse readPage(LockPageRequest request) {
-        MemberState state = replicas.getState(request.parent());
+    private void handleReadPage(LockPageRequest request, Responder<LockPageResponse> responder) {
+        var reader = new SlicedPageReader(store, request.range(), request.afterSequence(), request.cursor(), config.pageBytes());
+        readNextSlice(request, reader, store.getTable().getSequence(), responder);
+    }
+
+    /** The page of a shard that votes is read in the background. Any other is read at once, because its successor waits. */
+    private void readNextSlice(LockPageRequest request, SlicedPageReader reader, long startSequence, Responder<LockPageResponse> responder) {
+        if (!replicas.isServing(request.parent())) {
+            responder.respond(readWholePage(request));
+            return;
+        }
+        LockPage page = reader.readSlice();
+        if (page == null) {
+            environment.executeInBackground(() -> readNextSlice(request, reader, startSequence, responder));
+        } else {
+            responder.respond(new LockPageResponse(replicas.getSelf(), MemberState.SERVING, startSequence, page, null));
+        }
+    }
+
+    private LockPageResponse readWholePage(LockPageRequest request) {
         RecordTable table = store.getTable();
-        int pageBytes = config.pageBytes() * (state == MemberState.SERVING ? 1 : GuarantorConfig.SEALED_PAGE_FACTOR);
+        int pageBytes = config.pageBytes() * GuarantorConfig.SEALED_PAGE_FACTOR;
         LockPage page = store.readPage(request.range(), request.afterSequence(), request.cursor(), pageBytes);
-        RangeSummary summary = page.next() == null && state != MemberState.SERVING
-                ? table.summarize(request.range(), request.floorMillis())
-                : null;
-        return new LockPageResponse(replicas.getSelf(), state, table.getSequence(), page, summary);
+        RangeSummary summary = page.next() == null ? table.summarize(request.range(), request.floorMillis()) : null;
+        return new LockPageResponse(replicas.getSelf(), replicas.getState(request.parent()), table.getSequence(), page, summary);
     }
 
     private void handleInstall(InstallRequest request, Responder<Member> responder) {

@@ -31,7 +31,10 @@ final class TableSweep {
     private static final int MAX_QUERIES_IN_FLIGHT = 32;
     private static final long FAILURE_PAUSE_MILLIS = 1_000;
 
-    /** Each message to the other members costs them an fsync. */
+    /** The result of a step that has stopped within its first segment. */
+    private static final long INTERRUPTED = -1;
+
+    /** Shares the cost of a message to the other members. */
     private static final int MIN_SHARED_LOCKS = 1_024;
     /** A backup leaves a lock to the primary for this many rounds, and then assumes that it has missed the result. */
     private static final int BACKUP_LAG_ROUNDS = 4;
@@ -85,13 +88,17 @@ final class TableSweep {
             return;
         }
         long sweptCount = shard == null || queryCount >= MAX_QUERIES_IN_FLIGHT ? 0 : sweepKeys(shard);
+        if (sweptCount == INTERRUPTED) {
+            environment.executeInBackground(this::runStep);
+            return;
+        }
         // Half of the round is left for the work of the steps.
         long delayMillis = Math.clamp(
                 roundInterval.toMillis() * sweptCount / lockCount / 2, MIN_STEP_DELAY_MILLIS, MAX_STEP_DELAY_MILLIS);
-        environment.schedule(Duration.ofMillis(delayMillis), this::runStep);
+        environment.schedule(Duration.ofMillis(delayMillis), () -> environment.executeInBackground(this::runStep));
     }
 
-    /** Returns the number of locks in the swept keys. */
+    /** Returns the number of locks in the swept keys, or {@link #INTERRUPTED}. */
     private long sweepKeys(ShardConfiguration shard) {
         KeyRange keys = remainingKeys == null ? shard.range() : remainingKeys;
         Replica replica = replicas.findReplica(shard.getId());
@@ -117,6 +124,9 @@ final class TableSweep {
         }
         if (remainingKeys == null) {
             pendingShards.remove();
+        }
+        if (keys.equals(remainingKeys)) {
+            return INTERRUPTED;
         }
         return table.countLocks(remainingKeys == null ? keys : new KeyRange(keys.start(), remainingKeys.start()));
     }

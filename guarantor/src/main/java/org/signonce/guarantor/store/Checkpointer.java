@@ -13,8 +13,18 @@ import org.signonce.runtime.metrics.Counter;
  */
 public final class Checkpointer {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
-    /** Checkpoints then about double the bytes written, and a restart reads at most three times the table. */
+
+    /** The log's size at which a checkpoint starts, in sizes of the table. A checkpoint's own pages are one of them. */
     private static final double MIN_LOG_TO_TABLE_RATIO = 1.5;
+
+    /**
+     * With {@link #MIN_LOG_TO_TABLE_RATIO} alone, a busy node logs enough during one checkpoint to start the next. So the log may
+     * exceed the table by this many times {@code checkpoint_min_log_bytes}, or by twice the table if that is less.
+     */
+    private static final double MAX_SURPLUS_FACTOR = 6;
+
+    /** Pages are written in bursts of about this much of the rate, because a timer for each would cost a wake-up. */
+    private static final long MAX_BURST_NANOS = 3_000_000;
 
     /** The threshold is multiplied by a random factor up to this. All nodes log the same votes, and would otherwise start together. */
     private static final double MAX_JITTER_FACTOR = 4.0 / 3;
@@ -45,16 +55,20 @@ public final class Checkpointer {
 
     private void awaitThreshold(double jitterFactor) {
         environment.schedule(CHECK_INTERVAL, () -> {
-            double thresholdBytes = Math.max(
-                    (double) config.checkpointMinLogBytes(),
-                    MIN_LOG_TO_TABLE_RATIO * (double) store.getTable().estimatePageBytes());
             if (damagedPosition >= store.getLog().getStartPosition()
-                    || store.getLogBytes() > jitterFactor * thresholdBytes) {
-                writePage(store.getLog().getEndPosition(), ScanCursor.START);
+                    || store.getLogBytes() > jitterFactor * computeThresholdBytes()) {
+                writePage(store.getLog().getEndPosition(), ScanCursor.START, environment.getMonotonicNanos());
             } else {
                 awaitThreshold(jitterFactor);
             }
         });
+    }
+
+    private double computeThresholdBytes() {
+        double tableBytes = (double) store.getTable().estimatePageBytes();
+        double minBytes = (double) config.checkpointMinLogBytes();
+        double surplusBytes = Math.min(2 * tableBytes, MAX_SURPLUS_FACTOR * minBytes);
+        return Math.max(minBytes, Math.max(MIN_LOG_TO_TABLE_RATIO * tableBytes, tableBytes + surplusBytes));
     }
 
     /** Memory holds the effect of every record, so a checkpoint replaces a damaged one. */
@@ -67,19 +81,28 @@ public final class Checkpointer {
         stopped = true;
     }
 
-    private void writePage(long startPosition, ScanCursor cursor) {
+    /** {@code dueNanos} is when the rate limit permits this page. */
+    private void writePage(long startPosition, ScanCursor cursor, long dueNanos) {
         if (stopped) {
             return;
         }
-        LockPage page = store.readPage(KeyRange.ALL, 0, cursor, config.pageBytes());
-        store.append(page.locks());
+        LockPage page = store.readPage(KeyRange.ALL, 0, cursor, Math.min(config.pageBytes(), SlicedPageReader.SLICE_BYTES));
+        store.appendInBackground(page.locks());
         ScanCursor next = page.next();
         if (next == null) {
             finishCheckpoint(startPosition);
             return;
         }
-        Duration delay = Duration.ofSeconds(page.locks().content().length).dividedBy(config.checkpointBytesPerSecond());
-        store.awaitDurable(() -> environment.schedule(delay, () -> writePage(startPosition, next)));
+        long nowNanos = environment.getMonotonicNanos();
+        long nextDueNanos = Math.max(dueNanos, nowNanos - MAX_BURST_NANOS)
+                + page.locks().content().length * 1_000_000_000L / config.checkpointBytesPerSecond();
+        Runnable proceed = () -> store.awaitBackgroundCapacity(
+                () -> environment.executeInBackground(() -> writePage(startPosition, next, nextDueNanos)));
+        if (nextDueNanos - nowNanos > MAX_BURST_NANOS) {
+            environment.schedule(Duration.ofNanos(nextDueNanos - nowNanos), proceed);
+        } else {
+            proceed.run();
+        }
     }
 
     private void finishCheckpoint(long startPosition) {

@@ -2,6 +2,7 @@ package org.signonce.guarantor.store;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -42,6 +43,9 @@ final class LockSegment {
         final Set<LockKey> busyLocks = new LinkedHashSet<>();
         LockState scratchState = new LockState();
         long sequence;
+        /** Keeps the compiler from removing the loads. */
+        long prefetchChecksum;
+
         int protectedRecordCount = RecordTable.PROTECTED_RECORDS;
 
         Context(NetworkId networkId, long hashSeed) {
@@ -269,10 +273,11 @@ final class LockSegment {
         }
     }
 
-    /** See {@link RecordTable#sweep}. */
-    void sweepDueLocks(
-            KeyRange range, long nowSeconds, Consumer<LockSettlement> onCoalesced, Consumer<LockKey> onUnsettled) {
-        schedule.visitDueSlots(nowSeconds, slot -> {
+    /** See {@link RecordTable#sweep}. Returns false if due locks remain after {@code maxCount}. */
+    boolean sweepDueLocks(
+            KeyRange range, long nowSeconds, int maxCount, Consumer<LockSettlement> onCoalesced, Consumer<LockKey> onUnsettled) {
+        prefetchSlots(schedule.listDueSlots(nowSeconds, maxCount));
+        return schedule.visitDueSlots(nowSeconds, maxCount, slot -> {
             if (slots.isUsed(slot) && !slots.isInRange(slot, range)) {
                 return nowSeconds;
             }
@@ -284,6 +289,16 @@ final class LockSegment {
             }
             return dueSeconds;
         });
+    }
+
+    /** See {@link LockPrefetcher}. */
+    private void prefetchSlots(IntArrayList dueSlots) {
+        for (int index = 0; index < dueSlots.size(); index++) {
+            context.prefetchChecksum += slots.prefetchSlot(dueSlots.getInt(index));
+        }
+        for (int index = 0; index < dueSlots.size(); index++) {
+            context.prefetchChecksum += slots.prefetchValue(dueSlots.getInt(index));
+        }
     }
 
     /** Returns the next due time of {@code slot}. */

@@ -1,5 +1,6 @@
 package org.signonce.guarantor.store;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.MissingDataException;
@@ -23,15 +25,27 @@ import org.signonce.runtime.storage.Storage;
 public final class LockStore {
     private static final String LOG_NAME = "guarantor";
 
+    /** A background entry waits this long for a commit of votes, whose fsync it then shares. */
+    private static final Duration MAX_DEFERRAL = Duration.ofMillis(20);
+
+    private static final long MAX_BACKGROUND_PENDING_BYTES = 256 << 10;
+
+    private final Environment environment;
     private final RecordLog log;
     private final RecordTable table;
     private final List<InstallRecord> installRecords = new ArrayList<>();
     private final ByteWriter writer = new ByteWriter();
+    /** The calls of {@link #log} that background work has made since the last other call, in their order. */
+    private final List<Runnable> deferredCalls = new ArrayList<>();
+
+    private Cancellable deferralTimer = Cancellable.NONE;
+    private long deferredBytes;
     private long floorMillis;
     private long checkpointStartPosition;
 
     /** Creates a store that has not replayed {@code log} yet. */
     LockStore(Environment environment, NetworkId networkId, RecordLog log) {
+        this.environment = environment;
         this.log = log;
         this.table = new RecordTable(networkId, environment.getRandom().nextLong());
     }
@@ -117,20 +131,65 @@ public final class LockStore {
         append(entry);
     }
 
+    /** Like {@link #write}, but starts no fsync of its own while votes are being committed. */
+    public void writeInBackground(LogEntry entry) {
+        apply(entry, _ -> true);
+        appendInBackground(entry);
+    }
+
     /** Appends an entry whose effect the store already has. */
     public void append(LogEntry entry) {
-        LogEntry.writeTagged(writer.reset(), entry);
-        log.append(writer.toByteArray());
+        getLog().append(encodeEntry(entry));
+    }
+
+    /** Like {@link #append}, but starts no fsync of its own while votes are being committed. */
+    public void appendInBackground(LogEntry entry) {
+        byte[] payload = encodeEntry(entry);
+        deferredBytes += payload.length;
+        deferCall(() -> log.append(payload));
     }
 
     /** Runs {@code onDurable} when every entry so far is fsynced. */
     public void awaitDurable(Runnable onDurable) {
-        log.awaitDurable(onDurable);
+        getLog().awaitDurable(onDurable);
+    }
+
+    /** Like {@link #awaitDurable}, but starts no fsync of its own while votes are being committed. */
+    public void awaitDurableInBackground(Runnable onDurable) {
+        deferCall(() -> log.awaitDurable(onDurable));
+    }
+
+    /** Runs {@code proceed} within this call unless the disk is behind, so that background work does not fill its queue. */
+    public void awaitBackgroundCapacity(Runnable proceed) {
+        if (getPendingBytes() > MAX_BACKGROUND_PENDING_BYTES) {
+            awaitDurable(proceed);
+        } else {
+            proceed.run();
+        }
+    }
+
+    private byte[] encodeEntry(LogEntry entry) {
+        LogEntry.writeTagged(writer.reset(), entry);
+        return writer.toByteArray();
+    }
+
+    private void deferCall(Runnable call) {
+        if (deferredCalls.isEmpty()) {
+            deferralTimer = environment.schedule(MAX_DEFERRAL, this::runDeferredCalls);
+        }
+        deferredCalls.add(call);
+    }
+
+    private void runDeferredCalls() {
+        deferralTimer.cancel();
+        deferredCalls.forEach(Runnable::run);
+        deferredCalls.clear();
+        deferredBytes = 0;
     }
 
     /** Returns the number of appended bytes that are not yet durable. */
     public long getPendingBytes() {
-        return log.getPendingBytes();
+        return log.getPendingBytes() + deferredBytes;
     }
 
     /** Returns about {@code maxBytes} of the locks in {@code range} that changed after {@code afterSequence}. */
@@ -143,7 +202,9 @@ public final class LockStore {
         return log.getEndPosition() - checkpointStartPosition;
     }
 
+    /** Returns the log, with every entry so far. */
     RecordLog getLog() {
+        runDeferredCalls();
         return log;
     }
 

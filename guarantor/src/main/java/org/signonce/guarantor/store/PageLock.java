@@ -21,15 +21,36 @@ record PageLock(
     static void forEachLock(NetworkId networkId, LogEntry.Locks page, Consumer<PageLock> consumer) {
         ByteReader reader = new ByteReader(networkId, page.content());
         for (int index = 0; index < page.lockCount(); index++) {
-            LockKey key = LockKey.readFrom(reader);
-            long fallbackTimeMillis = reader.readVarint();
-            long nextOffset = reader.readVarint();
-            long coveredAmount = reader.readVarint();
-            int length = reader.readBoundedInt("lock value length", reader.getRemaining());
-            consumer.accept(new PageLock(
-                    key, fallbackTimeMillis, nextOffset, coveredAmount, page.content(), reader.getPosition(), length));
-            reader.skip(length);
+            consumer.accept(readLock(reader, page.content()));
         }
+    }
+
+    /** See {@link RecordTable#splitPage}. The result has at least one page, which carries the floor. */
+    static List<LogEntry.Page> splitPage(NetworkId networkId, LogEntry.Locks page, int maxBytes) {
+        List<LogEntry.Page> parts = new ArrayList<>();
+        ByteReader reader = new ByteReader(networkId, page.content());
+        int remainingCount = page.lockCount();
+        do {
+            int startPosition = reader.getPosition();
+            int lockCount = 0;
+            for (; lockCount < remainingCount && reader.getPosition() - startPosition < maxBytes; lockCount++) {
+                readLock(reader, page.content());
+            }
+            parts.add(new LogEntry.Locks(page.floorMillis(), lockCount, reader.copySince(startPosition)));
+            remainingCount -= lockCount;
+        } while (remainingCount > 0);
+        return parts;
+    }
+
+    private static PageLock readLock(ByteReader reader, byte[] content) {
+        LockKey key = LockKey.readFrom(reader);
+        long fallbackTimeMillis = reader.readVarint();
+        long nextOffset = reader.readVarint();
+        long coveredAmount = reader.readVarint();
+        int length = reader.readBoundedInt("lock value length", reader.getRemaining());
+        int offset = reader.getPosition();
+        reader.skip(length);
+        return new PageLock(key, fallbackTimeMillis, nextOffset, coveredAmount, content, offset, length);
     }
 
     /** Replaces {@code state} by this lock's, and returns it. */

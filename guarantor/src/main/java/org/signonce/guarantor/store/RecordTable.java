@@ -37,10 +37,15 @@ public final class RecordTable {
     /** In a scan, the chunks of closed locks follow all segments, with this added to their IDs. */
     private static final long FIRST_CHUNK_SEGMENT_ID = PartitionKey.LIMIT >>> SEGMENT_KEY_BITS;
 
-    private static final int MAX_SCANNED_SLOTS_PER_PAGE = 1 << 16;
+    /** Skipping an unchanged slot costs about as much as writing this many bytes of a page. */
+    private static final int PAGE_BYTES_PER_SCANNED_SLOT = 2;
+
+    private static final int MIN_SCANNED_SLOTS_PER_PAGE = 1 << 10;
 
     /** How much less a lock takes in a page than in its slot and the index. */
     private static final int PAGE_SAVING_BYTES_PER_LOCK = 40;
+
+    private static final int SWEPT_LOCKS_PER_DUE_LOCK = 8;
 
     private static final SlotArray EMPTY_SLOTS = new SlotArray(0, 0, new BlockPool());
 
@@ -277,7 +282,7 @@ public final class RecordTable {
      */
     public LockPage readPage(KeyRange range, long afterSequence, ScanCursor cursor, int maxBytes, long floorMillis) {
         ByteWriter output = pageWriter.reset();
-        if (cursor.segmentId() >= FIRST_CHUNK_SEGMENT_ID) {
+        if (isAtClosedLocks(cursor)) {
             long nextChunkId = closedLocks.writeChunks(
                     cursor.segmentId() - FIRST_CHUNK_SEGMENT_ID, afterSequence, maxBytes, output);
             return new LockPage(
@@ -285,13 +290,13 @@ public final class RecordTable {
                     nextChunkId < 0 ? null : new ScanCursor(FIRST_CHUNK_SEGMENT_ID + nextChunkId, 0));
         }
         int lockCount = 0;
-        int scannedCount = 0;
+        int remainingSlotCount = Math.max(MIN_SCANNED_SLOTS_PER_PAGE, maxBytes / PAGE_BYTES_PER_SCANNED_SLOT);
         for (LockSegment segment : getSegments(range, cursor.segmentId())) {
             long segmentId = getSegmentId(segment);
             SlotArray slots = segment.getSlots();
             int slotLimit = segment.getMaxSequence() > afterSequence ? slots.getSlotLimit() : 0;
             for (int slot = segmentId == cursor.segmentId() ? cursor.slot() : 0; slot < slotLimit; slot++) {
-                if (output.size() >= maxBytes || scannedCount++ == MAX_SCANNED_SLOTS_PER_PAGE) {
+                if (output.size() >= maxBytes || remainingSlotCount-- == 0) {
                     return new LockPage(
                             new LogEntry.Locks(floorMillis, lockCount, output.toByteArray()),
                             new ScanCursor(segmentId, slot));
@@ -305,6 +310,15 @@ public final class RecordTable {
         return new LockPage(
                 new LogEntry.Locks(floorMillis, lockCount, output.toByteArray()),
                 closedLocks.getSize() == 0 ? null : new ScanCursor(FIRST_CHUNK_SEGMENT_ID, 0));
+    }
+
+    static boolean isAtClosedLocks(ScanCursor cursor) {
+        return cursor.segmentId() >= FIRST_CHUNK_SEGMENT_ID;
+    }
+
+    /** Divides {@code page} into pages of about {@code maxBytes}, which together have its effect. */
+    public List<LogEntry.Page> splitPage(LogEntry.Page page, int maxBytes) {
+        return page instanceof LogEntry.Locks locks ? PageLock.splitPage(context.networkId, locks, maxBytes) : List.of(page);
     }
 
     /**
@@ -382,6 +396,7 @@ public final class RecordTable {
      * Visits about {@code maxLockCount} locks from the start of {@code range}, and returns the remaining keys, or null. It removes
      * the locks whose fallback time is before {@code floorMillis}. It coalesces the old records within a {@link SpentPrefix}, and
      * passes each such change to {@code onCoalesced}. The locks with other old records go to {@code onUnsettled}.
+     * It stops within a segment that has many due locks. The remaining keys may then equal {@code range}, and the next call resumes.
      */
     public @Nullable KeyRange sweep(
             KeyRange range,
@@ -401,9 +416,12 @@ public final class RecordTable {
             segments.add(segment);
             lockCount += segment.getSlots().getSize();
         }
+        int maxDueCount = Math.ceilDiv(maxLockCount, SWEPT_LOCKS_PER_DUE_LOCK);
         for (LockSegment segment : segments) {
             removeLocks(segment, range, floorMillis - 1);
-            segment.sweepDueLocks(range, nowSeconds, onCoalesced, onUnsettled);
+            if (!segment.sweepDueLocks(range, nowSeconds, maxDueCount, onCoalesced, onUnsettled)) {
+                return new KeyRange(Math.max(range.start(), segment.getKeys().start()), range.end());
+            }
         }
         return remainingKeys;
     }

@@ -1,5 +1,6 @@
 package org.signonce.guarantor.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
@@ -22,6 +23,10 @@ final class SettlementSchedule {
     private final BitSet postponedSlots = new BitSet();
     private final LongArrayList entries = new LongArrayList(0);
 
+    // During a pass, the entries from keptCount up to nextIndex are vacant.
+    private int keptCount;
+    private int nextIndex;
+
     boolean containsSlot(int slot) {
         return scheduledSlots.get(slot);
     }
@@ -39,12 +44,28 @@ final class SettlementSchedule {
         postponedSlots.set(slot);
     }
 
-    /** Passes each due slot to {@code visitor}, which returns its next due time and must not add a slot. */
-    void visitDueSlots(long nowSeconds, IntToLongFunction visitor) {
-        int keptCount = 0;
-        for (int index = 0; index < entries.size(); index++) {
-            int slot = (int) entries.getLong(index) & ((1 << SLOT_BITS) - 1);
-            long dueSeconds = entries.getLong(index) >>> SLOT_BITS;
+    /** Returns the slots that the next {@link #visitDueSlots} with these arguments may visit. */
+    IntArrayList listDueSlots(long nowSeconds, int maxCount) {
+        IntArrayList slots = new IntArrayList();
+        for (int index = nextIndex; index < entries.size() && slots.size() < maxCount; index++) {
+            if (entries.getLong(index) >>> SLOT_BITS <= nowSeconds) {
+                slots.add(decodeSlot(entries.getLong(index)));
+            }
+        }
+        return slots;
+    }
+
+    /**
+     * Continues a pass with up to {@code maxCount} due slots, and returns whether the pass has ended. {@code visitor} returns the
+     * next due time of its slot, and must not add a slot.
+     */
+    boolean visitDueSlots(long nowSeconds, int maxCount, IntToLongFunction visitor) {
+        for (int dueCount = 0; nextIndex < entries.size(); nextIndex++) {
+            int slot = decodeSlot(entries.getLong(nextIndex));
+            long dueSeconds = entries.getLong(nextIndex) >>> SLOT_BITS;
+            if (dueSeconds <= nowSeconds && dueCount++ == maxCount) {
+                return false;
+            }
             if (dueSeconds <= nowSeconds && postponedSlots.get(slot)) {
                 postponedSlots.clear(slot);
                 dueSeconds = nowSeconds + POSTPONEMENT_SECONDS;
@@ -61,6 +82,13 @@ final class SettlementSchedule {
         if (keptCount < entries.elements().length / 8) {
             entries.trim();
         }
+        keptCount = 0;
+        nextIndex = 0;
+        return true;
+    }
+
+    private static int decodeSlot(long entry) {
+        return (int) entry & ((1 << SLOT_BITS) - 1);
     }
 
     private static long encodeEntry(int slot, long dueSeconds) {

@@ -4,9 +4,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -24,12 +25,14 @@ import org.signonce.runtime.Cancellable;
  */
 final class EventLoop {
     private static final long TIME_SLICE_NANOS = 500_000;
+    private static final long MAX_BACKGROUND_DELAY_NANOS = 1_000_000;
 
     private final EventLoopGroup group;
-    private final EventExecutor executor;
+    private final SingleThreadEventExecutor executor;
     private final Consumer<Throwable> onUncaughtException;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> newRequests = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> backgroundSlices = new ArrayDeque<>();
     private final AtomicBoolean isDrainQueued = new AtomicBoolean();
     private final long originNanos = System.nanoTime();
     private final TimerQueue timers = new TimerQueue(this::updateAlarm);
@@ -37,12 +40,13 @@ final class EventLoop {
     /** The only timer that Netty knows of, which is set to the earliest deadline. */
     private @Nullable Future<?> alarm;
 
+    private long backgroundDeadlineNanos;
     private boolean isRunningTimers;
     private volatile boolean isStopped;
 
     EventLoop(String threadName, IoHandlerFactory ioHandlers, Consumer<Throwable> onUncaughtException) {
         this.group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), ioHandlers);
-        this.executor = group.next();
+        this.executor = (SingleThreadEventExecutor) group.next();
         this.onUncaughtException = onUncaughtException;
     }
 
@@ -53,6 +57,34 @@ final class EventLoop {
     /** Queues a new request apart from the work in progress, so that in an overload it waits once, before its admission. */
     void executeRequest(Runnable task) {
         queueTask(newRequests, task);
+    }
+
+    /** See {@link org.signonce.runtime.Environment#executeInBackground}. */
+    void executeInBackground(Runnable slice) {
+        requireCurrentThread();
+        backgroundSlices.add(slice);
+        if (backgroundSlices.size() == 1) {
+            awaitIdleIteration();
+        }
+    }
+
+    private void awaitIdleIteration() {
+        backgroundDeadlineNanos = getElapsedNanos() + MAX_BACKGROUND_DELAY_NANOS;
+        runAfterNextPoll(this::runBackgroundSlice);
+    }
+
+    /** Netty's own queue holds the flushes of the sockets, and the timers that are due. */
+    private void runBackgroundSlice() {
+        if ((hasTasks() || executor.pendingTasks() > 0) && getElapsedNanos() < backgroundDeadlineNanos) {
+            runAfterNextPoll(this::runBackgroundSlice);
+            return;
+        }
+        // The slice stays in the queue while it runs, so that one which it adds is not scheduled twice.
+        runTask(backgroundSlices.element());
+        backgroundSlices.remove();
+        if (!backgroundSlices.isEmpty()) {
+            awaitIdleIteration();
+        }
     }
 
     private void queueTask(Queue<Runnable> queue, Runnable task) {
@@ -127,20 +159,20 @@ final class EventLoop {
             runNextTask(tasks);
             runNextTask(newRequests);
             if (System.nanoTime() - startNanos > TIME_SLICE_NANOS && hasTasks()) {
-                drainAfterNextPoll();
+                runAfterNextPoll(this::drainTasks);
                 return;
             }
         }
         isDrainQueued.set(false);
         if (hasTasks() && !isStopped && isDrainQueued.compareAndSet(false, true)) {
-            drainAfterNextPoll();
+            runAfterNextPoll(this::drainTasks);
         }
     }
 
     /** Netty runs a scheduled task only after its next poll of the sockets. */
-    private void drainAfterNextPoll() {
+    private void runAfterNextPoll(Runnable task) {
         if (!isStopped) {
-            var _ = executor.schedule(this::drainTasks, 0, TimeUnit.NANOSECONDS);
+            var _ = executor.schedule(task, 0, TimeUnit.NANOSECONDS);
         }
     }
 

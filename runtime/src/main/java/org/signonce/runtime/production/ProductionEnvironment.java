@@ -217,6 +217,11 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public void executeInBackground(Runnable slice) {
+        eventLoop.executeInBackground(slice);
+    }
+
+    @Override
     public <T> void offload(Supplier<T> work, Consumer<T> callback) {
         workers.execute(() -> eventLoop.runTask(() -> {
             T result = work.get();

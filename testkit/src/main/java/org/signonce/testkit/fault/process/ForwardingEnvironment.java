@@ -40,6 +40,11 @@ public class ForwardingEnvironment implements Environment {
     }
 
     @Override
+    public void executeInBackground(Runnable slice) {
+        delegate.executeInBackground(slice);
+    }
+
+    @Override
     public <T> void offload(Supplier<T> work, Consumer<T> callback) {
         delegate.offload(work, callback);
     }
