@@ -39,8 +39,8 @@ public interface Environment extends Executor {
     void execute(Runnable task);
 
     /**
-     * Queues one slice of background work, which should take about 200 µs. Slices run in submission order. They yield to
-     * other tasks and to the sockets, but a busy event loop still runs about one each millisecond.
+     * Queues one slice of background work, which should take about 200 µs. Slices yield to other tasks and to the sockets, but a
+     * busy event loop still runs about one each millisecond. They may run in any order.
      */
     default void executeInBackground(Runnable slice) {
         execute(slice);

@@ -81,6 +81,11 @@ public final class LockStore {
         apply(new ByteReader(table.getNetworkId(), entry.payload()).readFully(LogEntry::readTagged), isSelected);
     }
 
+    /** Equals {@link #replayEntry} with no lock selected, and is several times faster. */
+    void replayWithoutRecords(RecordLog.Entry entry) {
+        apply(LogEntry.readWithoutRecords(table.getNetworkId(), entry.payload()), _ -> false);
+    }
+
     /** Checks after a replay that no needed start of the log is missing. */
     void requireCheckpointedLog() {
         if (log.getStartPosition() > checkpointStartPosition) {

@@ -6,6 +6,7 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.codec.Encodable;
+import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.rpc.Network;
 
 /** One record of a node's log. Replaying the entries in order rebuilds its {@link LockStore}. */
@@ -167,6 +168,16 @@ public sealed interface LogEntry extends Encodable {
             case Checkpoint _ -> Checkpoint.TAG;
         };
         writer.writeByte(FORMAT_VERSION).writeByte(tag).write(entry);
+    }
+
+    /** Like {@link #readTagged}, but returns no spend and no lock of a page, and so decodes neither. */
+    static LogEntry readWithoutRecords(NetworkId networkId, byte[] payload) {
+        ByteReader header = new ByteReader(networkId, payload);
+        if (header.readByte() == FORMAT_VERSION && header.readByte() == Spends.TAG) {
+            return new Spends(header.readVarint(), header.readVarint(), List.of());
+        }
+        LogEntry entry = new ByteReader(networkId, payload).readFully(LogEntry::readTagged);
+        return entry instanceof Locks locks ? new Locks(locks.floorMillis(), 0, new byte[0]) : entry;
     }
 
     static LogEntry readTagged(ByteReader reader) {

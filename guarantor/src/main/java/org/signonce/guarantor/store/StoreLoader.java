@@ -1,11 +1,13 @@
 package org.signonce.guarantor.store;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.guarantor.map.ShardMapStore;
 import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.CorruptDataException;
@@ -97,7 +99,11 @@ public final class StoreLoader {
             }
             KeyRange[] skippedRanges =
                     skippedShards.stream().map(ShardConfiguration::range).toArray(KeyRange[]::new);
-            entries.forEach(entry -> target.replayEntry(entry, key -> !containsKey(skippedRanges, key)));
+            if (Arrays.stream(skippedRanges).mapToLong(range -> range.end() - range.start()).sum() == PartitionKey.LIMIT) {
+                entries.forEach(target::replayWithoutRecords);
+            } else {
+                entries.forEach(entry -> target.replayEntry(entry, key -> !containsKey(skippedRanges, key)));
+            }
             if (nextPosition >= log.getEndPosition()) {
                 finishReplay();
             }

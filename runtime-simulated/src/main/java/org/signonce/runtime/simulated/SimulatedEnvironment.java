@@ -79,6 +79,12 @@ public final class SimulatedEnvironment implements Environment {
         simulation.scheduleNanos(0, () -> dispatchTask(task));
     }
 
+    /** The delay lets other events happen between two slices. */
+    @Override
+    public void executeInBackground(Runnable slice) {
+        scheduleAfter(machine.getOffloadLatency(), slice);
+    }
+
     @Override
     public <T> void offload(Supplier<T> work, Consumer<T> callback) {
         chargeCpu(machine.getCpuCosts().offloadedItemNanos());

@@ -58,6 +58,35 @@ class ProductionEnvironmentTest {
     }
 
     @Test
+    void shouldRunQueuedTasksBeforeTheNextBackgroundSlice() {
+        try (ProductionEnvironment environment = createBuilder().build()) {
+            List<String> events = new ArrayList<>();
+            environment.<Boolean>await(callback -> {
+                environment.executeInBackground(() -> environment.execute(() -> events.add("task")));
+                environment.executeInBackground(() -> {
+                    events.add("slice");
+                    callback.accept(true);
+                });
+            });
+            assertThat(events).containsExactly("task", "slice");
+        }
+    }
+
+    @Test
+    void shouldRunBackgroundSlicesOnABusyEventLoop() {
+        try (ProductionEnvironment environment = createBuilder().build()) {
+            environment.execute(() -> requeueTask(environment));
+            assertThat(environment.<Boolean>await(callback ->
+                            environment.executeInBackground(() -> environment.executeInBackground(() -> callback.accept(true)))))
+                    .isTrue();
+        }
+    }
+
+    private static void requeueTask(ProductionEnvironment environment) {
+        environment.execute(() -> requeueTask(environment));
+    }
+
+    @Test
     void shouldRefuseAMissingOrLockedDataDirectory() {
         assertThatThrownBy(createBuilder().openDataDirectory(directory.resolve("missing"))::build)
                 .isInstanceOf(MissingDataException.class);
