@@ -156,21 +156,41 @@ final class LockSegment {
         int slot = slots.findSlot(lock.key());
         if (slot == SlotArray.ABSENT) {
             slot = slots.addSlot(lock.key());
-            if (!addsInterval) {
-                slots.setValue(slot, lock.array(), lock.offset(), lock.length());
-            }
-            recordChange(slot, lock.nextOffset(), lock.coveredAmount());
+            replaceValue(slot, lock, addsInterval);
         } else if (!hasSameValue(slot, lock)) {
-            LockState imported = lock.readState(context.networkId, context.importedState);
-            applyChange(slot, decodeState(slot), state -> {
-                boolean added = state.addAll(imported);
-                return state.enforceLimits() || added;
-            });
+            mergeLock(slot, lock, addsInterval);
         }
         raiseFallbackTime(slot, lock.fallbackTimeMillis());
         if (!addsInterval) {
             schedule.addSlot(slot, 0);
         }
+    }
+
+    /**
+     * If {@code lock} is a later state of the stored one, it is their union and its bytes are kept. The next copy of a busy lock
+     * then extends those bytes, and needs no decoding.
+     */
+    private void mergeLock(int slot, PageLock lock, boolean addsInterval) {
+        int length = slots.getValueLength(slot);
+        if (length > 0 && length < lock.length() && slots.hasValue(slot, lock.array(), lock.offset(), length)) {
+            replaceValue(slot, lock, addsInterval);
+            return;
+        }
+        LockState imported = lock.readState(context.networkId, context.importedState);
+        LockState stored = decodeState(slot);
+        if (!isDecoded(slot) && imported.containsAll(stored)) {
+            replaceValue(slot, lock, addsInterval);
+        } else {
+            applyChange(slot, stored, state -> {
+                boolean added = state.addAll(imported);
+                return state.enforceLimits() || added;
+            });
+        }
+    }
+
+    private void replaceValue(int slot, PageLock lock, boolean isInterval) {
+        slots.setValue(slot, lock.array(), lock.offset(), isInterval ? 0 : lock.length());
+        recordChange(slot, lock.nextOffset(), lock.coveredAmount());
     }
 
     /** Returns whether the stored lock refuses every spend that {@code lock} refuses, for at least as long. */
@@ -292,12 +312,12 @@ final class LockSegment {
     }
 
     /** See {@link LockPrefetcher}. */
-    private void prefetchSlots(IntArrayList dueSlots) {
-        for (int index = 0; index < dueSlots.size(); index++) {
-            context.prefetchChecksum += slots.prefetchSlot(dueSlots.getInt(index));
+    void prefetchSlots(IntArrayList slotList) {
+        for (int index = 0; index < slotList.size(); index++) {
+            context.prefetchChecksum += slots.prefetchSlot(slotList.getInt(index));
         }
-        for (int index = 0; index < dueSlots.size(); index++) {
-            context.prefetchChecksum += slots.prefetchValue(dueSlots.getInt(index));
+        for (int index = 0; index < slotList.size(); index++) {
+            context.prefetchChecksum += slots.prefetchValue(slotList.getInt(index));
         }
     }
 

@@ -1,5 +1,6 @@
 package org.signonce.guarantor.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,6 +42,9 @@ public final class RecordTable {
     private static final int PAGE_BYTES_PER_SCANNED_SLOT = 2;
 
     private static final int MIN_SCANNED_SLOTS_PER_PAGE = 1 << 10;
+
+    /** The values of a batch are loaded into the CPU cache together. */
+    private static final int SCANNED_SLOTS_PER_BATCH = 256;
 
     /** How much less a lock takes in a page than in its slot and the index. */
     private static final int PAGE_SAVING_BYTES_PER_LOCK = 40;
@@ -246,12 +250,18 @@ public final class RecordTable {
     public boolean containsPage(LogEntry.Page page) {
         return switch (page) {
             case LogEntry.ClosedLocks _ -> closedLocks.containsChunks(page.content());
-            case LogEntry.Locks locks ->
-                PageLock.listLocks(context.networkId, locks).stream().allMatch(lock -> {
-                    LockSegment segment = findSegment(lock.key());
-                    return segment != null && segment.containsLock(lock);
-                });
+            case LogEntry.Locks locks -> containsLocks(PageLock.listLocks(context.networkId, locks));
         };
+    }
+
+    private boolean containsLocks(List<PageLock> locks) {
+        for (PageLock lock : locks) {
+            LockSegment segment = findSegment(lock.key());
+            if (segment == null || !segment.containsLock(lock)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public void applySettlements(LogEntry.Settlements settlements) {
@@ -295,16 +305,29 @@ public final class RecordTable {
             long segmentId = getSegmentId(segment);
             SlotArray slots = segment.getSlots();
             int slotLimit = segment.getMaxSequence() > afterSequence ? slots.getSlotLimit() : 0;
-            for (int slot = segmentId == cursor.segmentId() ? cursor.slot() : 0; slot < slotLimit; slot++) {
-                if (output.size() >= maxBytes || remainingSlotCount-- == 0) {
+            int startSlot = segmentId == cursor.segmentId() ? cursor.slot() : 0;
+            while (startSlot < slotLimit) {
+                if (output.size() >= maxBytes || remainingSlotCount <= 0) {
                     return new LockPage(
                             new LogEntry.Locks(floorMillis, lockCount, output.toByteArray()),
-                            new ScanCursor(segmentId, slot));
+                            new ScanCursor(segmentId, startSlot));
                 }
-                if (slots.getSequence(slot) > afterSequence && slots.isInRange(slot, range)) {
-                    segment.exportLock(slot).writeTo(output);
-                    lockCount++;
+                int endSlot = Math.min(slotLimit, startSlot + SCANNED_SLOTS_PER_BATCH);
+                IntArrayList changedSlots = slots.listChangedSlots(startSlot, endSlot, afterSequence);
+                segment.prefetchSlots(changedSlots);
+                for (int index = 0; index < changedSlots.size(); index++) {
+                    int slot = changedSlots.getInt(index);
+                    if (output.size() >= maxBytes) {
+                        endSlot = slot;
+                        break;
+                    }
+                    if (slots.isInRange(slot, range)) {
+                        segment.exportLock(slot).writeTo(output);
+                        lockCount++;
+                    }
                 }
+                remainingSlotCount -= endSlot - startSlot;
+                startSlot = endSlot;
             }
         }
         return new LockPage(

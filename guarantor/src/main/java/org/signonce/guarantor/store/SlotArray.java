@@ -121,7 +121,7 @@ final class SlotArray {
         return slot == ABSENT ? 0 : get(slot, 0) + get(slot, STRIDE - 1);
     }
 
-    /** Reads the cache lines into which a record would be appended to the value of {@code slot}. */
+    /** Reads the first cache line of the value of {@code slot}, and those into which a record would be appended. */
     int prefetchValue(int slot) {
         int length = slot == ABSENT ? 0 : getValueLength(slot);
         if (length == 0) {
@@ -129,7 +129,25 @@ final class SlotArray {
         }
         byte[] array = getValueArray(slot);
         int lastIndex = getValueOffset(slot) + length - 1;
-        return array[lastIndex] + array[Math.min(array.length - 1, lastIndex + APPENDED_RECORD_BYTES)];
+        return array[getValueOffset(slot)] + array[lastIndex] + array[Math.min(array.length - 1, lastIndex + APPENDED_RECORD_BYTES)];
+    }
+
+    /** Returns the slots in use in {@code [startSlot, endSlot)} whose sequence number exceeds {@code afterSequence}. */
+    IntArrayList listChangedSlots(int startSlot, int endSlot, long afterSequence) {
+        int[] changedSlots = new int[endSlot - startSlot];
+        int count = 0;
+        for (int slot = startSlot; slot < endSlot; ) {
+            int block = pageBlocks[slot / PAGE_SLOTS];
+            byte[] chunk = pool.getChunk(block);
+            int offset = getFieldOffset(block, slot, SEQUENCE);
+            for (int pageEnd = Math.min(endSlot, (slot / PAGE_SLOTS + 1) * PAGE_SLOTS); slot < pageEnd; slot++) {
+                // No branch depends on the loaded value, so the cache misses overlap.
+                changedSlots[count] = slot;
+                count += (int) ((afterSequence - Math.max(0, (long) LONG.get(chunk, offset))) >>> (Long.SIZE - 1));
+                offset += STRIDE * Long.BYTES;
+            }
+        }
+        return IntArrayList.wrap(changedSlots, count);
     }
 
     /** Adds an absent key with an empty value and returns its slot. */

@@ -25,7 +25,7 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.tls.CertificateAuthority;
 
 /**
- * Loads one operator of four processes and eight shards with first votes for new locks, which settle. Each {@link OperatorNode}
+ * Loads one operator of four processes and eight shards with votes whose spends settle. Each {@link OperatorNode}
  * prints its latencies and its CPU time. This process is the gateways, the ledger and the controller.
  *
  * <p>Arguments: {@code DATA_DIRECTORY LOCK_COUNT VOTES_PER_SECOND SECONDS NODE_COMMAND}. The directory must not exist. The shell
@@ -63,7 +63,7 @@ public final class OperatorBenchmark {
             var feed = new ReceiptFeed(ledger);
             ledger.listen(HOST, LEDGER_PORT);
             for (int index = 0; index < GATEWAY_COUNT; index++) {
-                new FirstVoteLoad(network, readDirectory(dataDirectory), acquirer.issue("g" + index, HOST), feed, index)
+                new SkewedVoteLoad(network, readDirectory(dataDirectory), acquirer.issue("g" + index, HOST), feed, index)
                         .start(Integer.parseInt(arguments[2]) / GATEWAY_COUNT);
             }
             Thread.sleep(Duration.ofSeconds(Integer.parseInt(arguments[3])));

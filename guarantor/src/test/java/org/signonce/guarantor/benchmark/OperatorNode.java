@@ -42,8 +42,6 @@ public final class OperatorNode {
         Path dataDirectory = Path.of(arguments[0]);
         String nodeId = arguments[1];
         ProductionEnvironment environment = OperatorBenchmark.createBuilder(dataDirectory, nodeId)
-                .setPeerThreadCount(Integer.getInteger("peerThreads", 0))
-                .serveOwnOrganizationOnEventLoop()
                 .openDataDirectory(dataDirectory.resolve(nodeId))
                 .build();
         var reporter = new OperatorNode(environment, nodeId);

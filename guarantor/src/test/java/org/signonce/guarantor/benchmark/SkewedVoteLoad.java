@@ -2,10 +2,12 @@ package org.signonce.guarantor.benchmark;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
@@ -25,10 +27,12 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.tls.TlsIdentity;
 
-/** One gateway that sends a batch at each multiple of 10 ms. Each payment is the first of a new lock, and carries its proof. */
-final class FirstVoteLoad {
+/** One gateway that sends a batch at each multiple of 10 ms. Its wallets have the skew 0.8, and all but the busiest spend a new lock each time. */
+final class SkewedVoteLoad {
     private static final int BATCHES_PER_SECOND = 100;
     private static final int LOCKS_PER_TREE = 1 << 14;
+    private static final int WALLET_COUNT = 8_000_000;
+    private static final int BUSY_WALLET_COUNT = 6 * LOCKS_PER_TREE;
 
     private final TestNetwork network;
     private final TestNetwork wallets;
@@ -37,7 +41,7 @@ final class FirstVoteLoad {
     private final GuarantorClient client;
     private final BlockingQueue<List<Payment>> batches = new ArrayBlockingQueue<>(BATCHES_PER_SECOND);
 
-    FirstVoteLoad(TestNetwork network, NetworkDirectory directory, TlsIdentity identity, ReceiptFeed feed, int gatewayIndex) {
+    SkewedVoteLoad(TestNetwork network, NetworkDirectory directory, TlsIdentity identity, ReceiptFeed feed, int gatewayIndex) {
         this.network = network;
         this.feed = feed;
         wallets = OperatorBenchmark.createNetwork();
@@ -53,30 +57,42 @@ final class FirstVoteLoad {
 
     private void signBatches(int batchSize) {
         List<SigningKey> owners = Stream.generate(wallets::createKey).limit(LOCKS_PER_TREE).toList();
-        long fallbackTimeMillis = TestNetwork.GENESIS_TIME_MILLIS + network.parameters.lockLifetimeMillis();
-        List<Payment> batch = new ArrayList<>();
+        Iterator<ProvenLock> newLocks = Stream.generate(() -> createLocks(owners)).flatMap(List::stream).iterator();
+        List<ProvenLock> busyLocks = Stream.generate(newLocks::next).limit(BUSY_WALLET_COUNT).toList();
+        long[] nextOffsets = new long[BUSY_WALLET_COUNT];
+        int newLockCount = 0;
         while (!environment.isStopped()) {
-            Hash origin = Hash.createRandom(wallets.random);
-            List<Lock> locks = owners.stream()
-                    .map(owner -> new Lock(new LockTerms(owner.getPublicKey(), 0, fallbackTimeMillis), 1L << 30, origin))
-                    .toList();
-            MerkleTree tree = MerkleTree.build(network.networkId, LOCKS_PER_TREE, index -> locks.get(index).computeId(network.networkId));
-            SignedHeader header = SignedHeader.sign(
-                    network.networkId,
-                    new BatchHeader(1, network.parameters.getBatchTimeMillis(1), Hash.ZERO, tree.getRoot(), Hash.ZERO),
-                    SignedHeader.Status.CONFIRMED,
-                    network.ledgerKey);
-            for (int index = 0; index < LOCKS_PER_TREE; index++) {
-                var lock = new ProvenLock(locks.get(index), new LockProof.BatchInclusion(tree.getPath(index), header));
-                batch.add(wallets.createPayment(owners.get(index), lock, 0, SyntheticRecords.AMOUNT));
-                if (batch.size() == batchSize) {
-                    while (!batches.offer(batch)) {
-                        LockSupport.parkNanos(50_000_000);
-                    }
-                    batch = new ArrayList<>();
-                }
+            List<Payment> batch = new ArrayList<>();
+            while (batch.size() < batchSize) {
+                int rank = (int) (WALLET_COUNT * Math.pow(wallets.random.nextDouble(), 5));
+                boolean isBusy = rank < BUSY_WALLET_COUNT;
+                batch.add(wallets.createPayment(
+                        owners.get((isBusy ? rank : newLockCount++) % LOCKS_PER_TREE),
+                        isBusy ? busyLocks.get(rank) : newLocks.next(),
+                        isBusy ? SyntheticRecords.AMOUNT * nextOffsets[rank]++ : 0,
+                        SyntheticRecords.AMOUNT));
+            }
+            while (!batches.offer(batch)) {
+                LockSupport.parkNanos(50_000_000);
             }
         }
+    }
+
+    private List<ProvenLock> createLocks(List<SigningKey> owners) {
+        long fallbackTimeMillis = TestNetwork.GENESIS_TIME_MILLIS + network.parameters.lockLifetimeMillis();
+        Hash origin = Hash.createRandom(wallets.random);
+        List<Lock> locks = owners.stream()
+                .map(owner -> new Lock(new LockTerms(owner.getPublicKey(), 0, fallbackTimeMillis), 1L << 30, origin))
+                .toList();
+        MerkleTree tree = MerkleTree.build(network.networkId, LOCKS_PER_TREE, index -> locks.get(index).computeId(network.networkId));
+        SignedHeader header = SignedHeader.sign(
+                network.networkId,
+                new BatchHeader(1, network.parameters.getBatchTimeMillis(1), Hash.ZERO, tree.getRoot(), Hash.ZERO),
+                SignedHeader.Status.CONFIRMED,
+                network.ledgerKey);
+        return IntStream.range(0, LOCKS_PER_TREE)
+                .mapToObj(index -> new ProvenLock(locks.get(index), new LockProof.BatchInclusion(tree.getPath(index), header)))
+                .toList();
     }
 
     private void sendBatch() {
