@@ -40,7 +40,7 @@ public interface Environment extends Executor {
 
     /**
      * Queues one slice of background work, which should take about 200 µs. Slices yield to other tasks and to the sockets, but a
-     * busy event loop still runs about one each millisecond. They may run in any order.
+     * busy event loop still gives them about a sixth of its time. They may run in any order.
      */
     default void executeInBackground(Runnable slice) {
         execute(slice);

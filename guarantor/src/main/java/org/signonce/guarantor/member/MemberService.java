@@ -20,6 +20,9 @@ public final class MemberService {
     private static final long MAX_PENDING_LOG_BYTES = 64 << 20;
     private static final int SETTLEMENTS_PER_SLICE = 256;
 
+    /** Ends a page that finds few changes, or that a busy event loop delays, long before its caller's timeout. */
+    private static final long MAX_PAGE_MILLIS = 100;
+
     private final Environment environment;
     private final GuarantorConfig config;
     private final LockStore store;
@@ -114,18 +117,18 @@ public final class MemberService {
 
     private void handleReadPage(LockPageRequest request, Responder<LockPageResponse> responder) {
         var reader = new SlicedPageReader(store, request.range(), request.afterSequence(), request.cursor(), config.pageBytes());
-        readNextSlice(request, reader, store.getTable().getSequence(), responder);
+        readNextSlice(request, reader, store.getTable().getSequence(), environment.getMonotonicMillis() + MAX_PAGE_MILLIS, responder);
     }
 
     /** The page of a shard that votes is read in the background. Any other is read at once, because its successor waits. */
-    private void readNextSlice(LockPageRequest request, SlicedPageReader reader, long startSequence, Responder<LockPageResponse> responder) {
+    private void readNextSlice(LockPageRequest request, SlicedPageReader reader, long startSequence, long deadlineMillis, Responder<LockPageResponse> responder) {
         if (!replicas.isServing(request.parent())) {
             responder.respond(readWholePage(request));
             return;
         }
-        LockPage page = reader.readSlice();
+        LockPage page = reader.readSlice(/* isLast= */ environment.getMonotonicMillis() >= deadlineMillis);
         if (page == null) {
-            environment.executeInBackground(() -> readNextSlice(request, reader, startSequence, responder));
+            environment.executeInBackground(() -> readNextSlice(request, reader, startSequence, deadlineMillis, responder));
         } else {
             responder.respond(new LockPageResponse(replicas.getSelf(), MemberState.SERVING, startSequence, page, null));
         }

@@ -29,6 +29,9 @@ final class LockSegment {
     /** An old record waits this long for the newer ones of its lock, so that one step coalesces them all. */
     private static final long MAX_GROUPING_SECONDS = 20;
 
+    /** A lock with a minute's records of this size is more likely than not to change between two passes of a standby copy. */
+    private static final int MIN_DEFERRED_BYTES = 256;
+
     static final int MIN_BUSY_RECORDS = 4_096;
     /** A shorter value has room for another exact record. Even the largest value fits in one block of the pool. */
     private static final int MAX_APPENDABLE_BYTES = LockState.MAX_EXACT_RECORDS * LockValue.MIN_RECORD_BYTES;
@@ -42,6 +45,7 @@ final class LockSegment {
         final LockState importedState = new LockState();
         final Set<LockKey> busyLocks = new LinkedHashSet<>();
         LockState scratchState = new LockState();
+        /** Even, like the sequence number of every change. That of a deferral is odd. */
         long sequence;
         /** Keeps the compiler from removing the loads. */
         long prefetchChecksum;
@@ -228,6 +232,20 @@ final class LockSegment {
 
     private long getIntervalStart(int slot) {
         return slots.getNextOffset(slot) - slots.getCoveredAmount(slot);
+    }
+
+    /**
+     * If the lock of {@code slot} is large and has changed since its last deferral, gives it a new sequence number and returns
+     * true. Every scan in progress may then omit the lock, because the next one will find it as a change.
+     */
+    boolean tryDeferExport(int slot) {
+        if (slots.getSequence(slot) % 2 == 1 || (slots.getValueLength(slot) < MIN_DEFERRED_BYTES && !isDecoded(slot))) {
+            return false;
+        }
+        context.sequence += 2;
+        maxSequence = context.sequence - 1;
+        slots.setSequence(slot, maxSequence);
+        return true;
     }
 
     /** Returns the lock of {@code slot}. It is valid until the next call on any segment of the table. */
@@ -450,7 +468,8 @@ final class LockSegment {
         coveredAmount += lockAmount - slots.getCoveredAmount(slot);
         slots.setTotals(slot, nextOffset, lockAmount);
         mayHoldSeparateMarks |= nextOffset == 1;
-        maxSequence = ++context.sequence;
+        context.sequence += 2;
+        maxSequence = context.sequence;
         slots.setSequence(slot, maxSequence);
     }
 }

@@ -291,6 +291,14 @@ public final class RecordTable {
      * locks come last, so a lock that closes before the scan reaches it is among them.
      */
     public LockPage readPage(KeyRange range, long afterSequence, ScanCursor cursor, int maxBytes, long floorMillis) {
+        return readPage(range, afterSequence, cursor, maxBytes, floorMillis, /* defersBusyLocks= */ false);
+    }
+
+    /**
+     * With {@code defersBusyLocks}, a scan is not complete: it leaves large locks that keep changing to the next scan, which
+     * would otherwise read all their records again.
+     */
+    LockPage readPage(KeyRange range, long afterSequence, ScanCursor cursor, int maxBytes, long floorMillis, boolean defersBusyLocks) {
         ByteWriter output = pageWriter.reset();
         if (isAtClosedLocks(cursor)) {
             long nextChunkId = closedLocks.writeChunks(
@@ -321,7 +329,7 @@ public final class RecordTable {
                         endSlot = slot;
                         break;
                     }
-                    if (slots.isInRange(slot, range)) {
+                    if (slots.isInRange(slot, range) && !(defersBusyLocks && segment.tryDeferExport(slot))) {
                         segment.exportLock(slot).writeTo(output);
                         lockCount++;
                     }

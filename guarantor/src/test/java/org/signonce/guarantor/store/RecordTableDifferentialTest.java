@@ -236,9 +236,9 @@ class RecordTableDifferentialTest {
                 var range = new KeyRange(SHARD_BOUNDS[shard], SHARD_BOUNDS[shard + 1]);
                 var copy = new StandbyCopy(shard, source, target);
                 if (!copiedSequences.containsKey(copy)) {
-                    copyChanges(copy, this::changeLock);
+                    copyChanges(copy, /* isSealed= */ false);
                 }
-                copyChanges(copy, () -> {});
+                copyChanges(copy, /* isSealed= */ true);
                 copiedSequences.keySet().removeIf(other -> other.shard() == copy.shard());
                 primariesByShard[shard] = target;
                 if (random.nextBoolean()) {
@@ -253,24 +253,26 @@ class RecordTableDifferentialTest {
         int shard = random.nextInt(primariesByShard.length);
         LoggedTable target = chooseElement(nodes);
         if (!target.equals(primariesByShard[shard])) {
-            copyChanges(new StandbyCopy(shard, primariesByShard[shard], target), this::changeLock);
+            copyChanges(new StandbyCopy(shard, primariesByShard[shard], target), /* isSealed= */ false);
         }
     }
 
-    private void copyChanges(StandbyCopy copy, Runnable onPage) {
+    private void copyChanges(StandbyCopy copy, boolean isSealed) {
         var range = new KeyRange(SHARD_BOUNDS[copy.shard()], SHARD_BOUNDS[copy.shard() + 1]);
         long sequence = copy.source().getTable().getSequence();
-        copyPass(copy.source(), copy.target(), range, copiedSequences.getOrDefault(copy, 0L), onPage);
+        copyPass(copy.source(), copy.target(), range, copiedSequences.getOrDefault(copy, 0L), isSealed);
         copiedSequences.put(copy, sequence);
     }
 
-    private void copyPass(LoggedTable source, LoggedTable target, KeyRange range, long afterSequence, Runnable onPage) {
+    private void copyPass(LoggedTable source, LoggedTable target, KeyRange range, long afterSequence, boolean isSealed) {
         for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
-            LockPage page = source.getTable().readPage(range, afterSequence, cursor, pageBytes, 0);
+            LockPage page = source.getTable().readPage(range, afterSequence, cursor, pageBytes, 0, /* defersBusyLocks= */ !isSealed);
             target.write(page.locks());
             assertThat(target.getTable().containsPage(page.locks())).isTrue();
             cursor = page.next();
-            onPage.run();
+            if (!isSealed) {
+                changeLock();
+            }
         }
     }
 
@@ -278,7 +280,7 @@ class RecordTableDifferentialTest {
     private void checkPrimaries() {
         for (LoggedTable node : nodes) {
             var copy = new LoggedTable(random);
-            copyPass(node, copy, KeyRange.ALL, 0, () -> {});
+            copyPass(node, copy, KeyRange.ALL, 0, /* isSealed= */ true);
             long coveredAmount = 0;
             for (ExpectedLock lock : locks) {
                 LockState state = copy.getTable().findLock(lock.key);

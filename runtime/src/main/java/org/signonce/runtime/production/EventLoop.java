@@ -27,6 +27,9 @@ final class EventLoop {
     private static final long TIME_SLICE_NANOS = 500_000;
     private static final long MAX_BACKGROUND_DELAY_NANOS = 1_000_000;
 
+    /** The background slices get this fraction of any delay beyond their limit, so that long iterations do not starve them. */
+    private static final int BACKGROUND_SHARE_DIVISOR = 4;
+
     private final EventLoopGroup group;
     private final SingleThreadEventExecutor executor;
     private final Consumer<Throwable> onUncaughtException;
@@ -79,9 +82,13 @@ final class EventLoop {
             runAfterNextPoll(this::runBackgroundSlice);
             return;
         }
-        // The slice stays in the queue while it runs, so that one which it adds is not scheduled twice.
-        runTask(backgroundSlices.element());
-        backgroundSlices.remove();
+        long startNanos = getElapsedNanos();
+        long endNanos = startNanos + (startNanos - backgroundDeadlineNanos) / BACKGROUND_SHARE_DIVISOR;
+        do {
+            // The slice stays in the queue while it runs, so that one which it adds is not scheduled twice.
+            runTask(backgroundSlices.element());
+            backgroundSlices.remove();
+        } while (!backgroundSlices.isEmpty() && getElapsedNanos() < endNanos);
         if (!backgroundSlices.isEmpty()) {
             awaitIdleIteration();
         }

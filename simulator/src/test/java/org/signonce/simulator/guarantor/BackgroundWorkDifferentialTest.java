@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,7 +32,7 @@ import org.signonce.runtime.simulated.Simulation;
 class BackgroundWorkDifferentialTest {
     private static final NetworkId NETWORK_ID = new NetworkId(Hash.ZERO);
 
-    /** On both sides of the slots that a slice scans, of the locks in a slice, and of the slices in a page. */
+    /** On both sides of the slots that a slice scans and of the locks in a slice. */
     private static final int[] LOCK_COUNTS = {1, 255, 257, 1_023, 1_025, 8_191, 8_193, 70_000};
 
     private final Simulation simulation = new Simulation(1, NETWORK_ID);
@@ -44,20 +45,20 @@ class BackgroundWorkDifferentialTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void copiesEveryChangeThatPrecedesAPass(long seed) {
+    void holdsEveryChangeAfterTheLastPass(long seed) {
         LockStore source = createSource(seed);
         SimulatedMachine machine = createMachine("target");
         LockStore target = LockStore.open(machine.boot(), NETWORK_ID);
         int pageBytes = 1 << random.nextInt(7, 19);
         long afterSequence = 0;
-        int expectedCount = 0;
         for (int pass = 0; pass < 3; pass++) {
+            // The value of this lock grows past the size from which it is deferred.
+            IntStream.range(0, random.nextInt(8)).forEach(_ -> addSpend(source, 0));
             long startSequence = source.getTable().getSequence();
-            expectedCount = spends.size();
             for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
                 var reader = new SlicedPageReader(source, KeyRange.ALL, afterSequence, cursor, pageBytes);
-                LockPage page = reader.readSlice();
-                for (; page == null; page = reader.readSlice()) {
+                LockPage page = reader.readSlice(/* isLast= */ random.nextInt(16) == 0);
+                for (; page == null; page = reader.readSlice(/* isLast= */ random.nextInt(16) == 0)) {
                     if (random.nextInt(8) == 0) {
                         addSpend(source, random.nextInt(spends.size() + 1));
                     }
@@ -67,10 +68,15 @@ class BackgroundWorkDifferentialTest {
             }
             afterSequence = startSequence;
         }
+        for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+            LockPage page = source.readPage(KeyRange.ALL, afterSequence, cursor, pageBytes);
+            target.write(page.locks());
+            cursor = page.next();
+        }
         awaitDurable(target);
         machine.losePower();
         RecordTable replayed = LockStore.open(machine.boot(), NETWORK_ID).getTable();
-        assertThat(spends.subList(0, expectedCount)).allMatch(spend -> isRecorded(replayed, spend));
+        assertThat(spends).allMatch(spend -> isRecorded(replayed, spend));
     }
 
     @ParameterizedTest

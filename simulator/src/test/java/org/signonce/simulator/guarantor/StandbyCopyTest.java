@@ -49,6 +49,22 @@ class StandbyCopyTest extends OperatorFixture {
         assertVoted(lastPayments);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 600, 900, 5_000})
+    void holdsTheRecordsOfABusyLockThatThePassesHaveDeferred(int idleMillis) {
+        List<PaymentFactory.OwnedLock> busyLocks = locks.subList(0, 1);
+        for (int offset = 10; offset <= 300; offset += 10) {
+            assertVoted(spendEach(busyLocks, offset));
+            simulation.runFor(Duration.ofMillis(100));
+        }
+        simulation.runFor(Duration.ofMillis(idleMillis));
+        failOverToSpare("n2");
+        assertThat(copiedLockCount).isLessThanOrEqualTo(idleMillis < COPY_DURATION.toMillis() ? 1 : 0);
+        for (int offset = 15; offset <= 305; offset += 10) {
+            assertRefused(RefusalCode.CONFLICT, spendEach(busyLocks, offset));
+        }
+    }
+
     @Test
     void copiesEverythingAfterTheSpareRestartsOnAnOldDisk() {
         var oldDisk = backUpDisk("n3");
