@@ -129,7 +129,8 @@ public final class SettlementFollower {
         settler.closeLocks(primary.getConfiguration(), page.closedLocks());
         applyReceipts(
                 page.receipts().iterator(),
-                () -> schedulePoll(primary, partition, page.cursor(), page.hasMore() ? NEXT_PAGE_DELAY : POLL_INTERVAL));
+                () -> schedulePoll(
+                        primary, partition, page.cursor(), page.hasMore() ? NEXT_PAGE_DELAY : POLL_INTERVAL));
     }
 
     private void applyReceipts(Iterator<TreeReceipt> receipts, Runnable onApplied) {

@@ -207,7 +207,8 @@ final class CopySession {
             Duration delay = Duration.ofSeconds(pageBytes)
                     .dividedBy(request.bytesPerSecond())
                     .minusNanos(environment.getMonotonicNanos() - pageStartNanos);
-            environment.schedule(delay.isNegative() ? Duration.ZERO : delay, () -> store.awaitBackgroundCapacity(proceed));
+            environment.schedule(
+                    delay.isNegative() ? Duration.ZERO : delay, () -> store.awaitBackgroundCapacity(proceed));
         } else if (store.getPendingBytes() > MAX_PENDING_LOG_BYTES) {
             store.awaitDurable(proceed);
         } else {

@@ -77,14 +77,16 @@ public final class MemberService {
     }
 
     /** The settlements of different locks are independent, so a seal may interrupt them. */
-    private void writeSettlements(Replica replica, LogEntry.Settlements entry, int startIndex, Responder<Empty> responder) {
+    private void writeSettlements(
+            Replica replica, LogEntry.Settlements entry, int startIndex, Responder<Empty> responder) {
         environment.executeInBackground(() -> {
             if (replica.isSealed()) {
                 refuseWrite(replica.getShardId(), responder);
                 return;
             }
             int endIndex = Math.min(entry.locks().size(), startIndex + SETTLEMENTS_PER_SLICE);
-            store.writeInBackground(new LogEntry.Settlements(entry.timeSeconds(), entry.locks().subList(startIndex, endIndex)));
+            store.writeInBackground(
+                    new LogEntry.Settlements(entry.timeSeconds(), entry.locks().subList(startIndex, endIndex)));
             if (endIndex < entry.locks().size()) {
                 writeSettlements(replica, entry, endIndex, responder);
             } else {
@@ -116,19 +118,31 @@ public final class MemberService {
     }
 
     private void handleReadPage(LockPageRequest request, Responder<LockPageResponse> responder) {
-        var reader = new SlicedPageReader(store, request.range(), request.afterSequence(), request.cursor(), config.pageBytes());
-        readNextSlice(request, reader, store.getTable().getSequence(), environment.getMonotonicMillis() + MAX_PAGE_MILLIS, responder);
+        var reader = new SlicedPageReader(
+                store, request.range(), request.afterSequence(), request.cursor(), config.pageBytes());
+        readNextSlice(
+                request,
+                reader,
+                store.getTable().getSequence(),
+                environment.getMonotonicMillis() + MAX_PAGE_MILLIS,
+                responder);
     }
 
     /** The page of a shard that votes is read in the background. Any other is read at once, because its successor waits. */
-    private void readNextSlice(LockPageRequest request, SlicedPageReader reader, long startSequence, long deadlineMillis, Responder<LockPageResponse> responder) {
+    private void readNextSlice(
+            LockPageRequest request,
+            SlicedPageReader reader,
+            long startSequence,
+            long deadlineMillis,
+            Responder<LockPageResponse> responder) {
         if (!replicas.isServing(request.parent())) {
             responder.respond(readWholePage(request));
             return;
         }
         LockPage page = reader.readSlice(/* isLast= */ environment.getMonotonicMillis() >= deadlineMillis);
         if (page == null) {
-            environment.executeInBackground(() -> readNextSlice(request, reader, startSequence, deadlineMillis, responder));
+            environment.executeInBackground(
+                    () -> readNextSlice(request, reader, startSequence, deadlineMillis, responder));
         } else {
             responder.respond(new LockPageResponse(replicas.getSelf(), MemberState.SERVING, startSequence, page, null));
         }
@@ -139,7 +153,8 @@ public final class MemberService {
         int pageBytes = config.pageBytes() * GuarantorConfig.SEALED_PAGE_FACTOR;
         LockPage page = store.readPage(request.range(), request.afterSequence(), request.cursor(), pageBytes);
         RangeSummary summary = page.next() == null ? table.summarize(request.range(), request.floorMillis()) : null;
-        return new LockPageResponse(replicas.getSelf(), replicas.getState(request.parent()), table.getSequence(), page, summary);
+        return new LockPageResponse(
+                replicas.getSelf(), replicas.getState(request.parent()), table.getSequence(), page, summary);
     }
 
     private void handleInstall(InstallRequest request, Responder<Member> responder) {

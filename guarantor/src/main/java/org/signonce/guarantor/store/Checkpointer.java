@@ -86,7 +86,8 @@ public final class Checkpointer {
         if (stopped) {
             return;
         }
-        LockPage page = store.readPage(KeyRange.ALL, 0, cursor, Math.min(config.pageBytes(), SlicedPageReader.SLICE_BYTES));
+        LockPage page =
+                store.readPage(KeyRange.ALL, 0, cursor, Math.min(config.pageBytes(), SlicedPageReader.SLICE_BYTES));
         store.appendInBackground(page.locks());
         ScanCursor next = page.next();
         if (next == null) {

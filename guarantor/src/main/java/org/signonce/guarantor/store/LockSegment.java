@@ -313,7 +313,11 @@ final class LockSegment {
 
     /** See {@link RecordTable#sweep}. Returns false if due locks remain after {@code maxCount}. */
     boolean sweepDueLocks(
-            KeyRange range, long nowSeconds, int maxCount, Consumer<LockSettlement> onCoalesced, Consumer<LockKey> onUnsettled) {
+            KeyRange range,
+            long nowSeconds,
+            int maxCount,
+            Consumer<LockSettlement> onCoalesced,
+            Consumer<LockKey> onUnsettled) {
         prefetchSlots(schedule.listDueSlots(nowSeconds, maxCount));
         return schedule.visitDueSlots(nowSeconds, maxCount, slot -> {
             if (slots.isUsed(slot) && !slots.isInRange(slot, range)) {

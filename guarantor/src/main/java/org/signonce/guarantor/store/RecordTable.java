@@ -298,7 +298,13 @@ public final class RecordTable {
      * With {@code defersBusyLocks}, a scan is not complete: it leaves large locks that keep changing to the next scan, which
      * would otherwise read all their records again.
      */
-    LockPage readPage(KeyRange range, long afterSequence, ScanCursor cursor, int maxBytes, long floorMillis, boolean defersBusyLocks) {
+    LockPage readPage(
+            KeyRange range,
+            long afterSequence,
+            ScanCursor cursor,
+            int maxBytes,
+            long floorMillis,
+            boolean defersBusyLocks) {
         ByteWriter output = pageWriter.reset();
         if (isAtClosedLocks(cursor)) {
             long nextChunkId = closedLocks.writeChunks(
@@ -349,7 +355,9 @@ public final class RecordTable {
 
     /** Divides {@code page} into pages of about {@code maxBytes}, which together have its effect. */
     public List<LogEntry.Page> splitPage(LogEntry.Page page, int maxBytes) {
-        return page instanceof LogEntry.Locks locks ? PageLock.splitPage(context.networkId, locks, maxBytes) : List.of(page);
+        return page instanceof LogEntry.Locks locks
+                ? PageLock.splitPage(context.networkId, locks, maxBytes)
+                : List.of(page);
     }
 
     /**

@@ -34,13 +34,21 @@ public final class SlicedPageReader {
             return store.readPage(range, afterSequence, cursor, maxBytes);
         }
         // A small maxBytes is divided too, so that the simulation covers the slices.
-        LockPage slice = store.getTable().readPage(range, afterSequence, cursor, Math.min(SLICE_BYTES, Math.ceilDiv(maxBytes, 4)), store.getFloorMillis(), /* defersBusyLocks= */ afterSequence > 0);
+        LockPage slice = store.getTable()
+                .readPage(
+                        range,
+                        afterSequence,
+                        cursor,
+                        Math.min(SLICE_BYTES, Math.ceilDiv(maxBytes, 4)),
+                        store.getFloorMillis(),
+                        /* defersBusyLocks= */ afterSequence > 0);
         content.writeRaw(slice.locks().content());
         lockCount += slice.locks().lockCount();
         ScanCursor next = slice.next();
         if (isLast || next == null || RecordTable.isAtClosedLocks(next) || content.size() >= maxBytes) {
             // The last floor covers every lock that has expired before its slice was read.
-            return new LockPage(new LogEntry.Locks(slice.locks().floorMillis(), lockCount, content.toByteArray()), next);
+            return new LockPage(
+                    new LogEntry.Locks(slice.locks().floorMillis(), lockCount, content.toByteArray()), next);
         }
         cursor = next;
         return null;

@@ -129,7 +129,9 @@ final class SlotArray {
         }
         byte[] array = getValueArray(slot);
         int lastIndex = getValueOffset(slot) + length - 1;
-        return array[getValueOffset(slot)] + array[lastIndex] + array[Math.min(array.length - 1, lastIndex + APPENDED_RECORD_BYTES)];
+        return array[getValueOffset(slot)]
+                + array[lastIndex]
+                + array[Math.min(array.length - 1, lastIndex + APPENDED_RECORD_BYTES)];
     }
 
     /** Returns the slots in use in {@code [startSlot, endSlot)} whose sequence number exceeds {@code afterSequence}. */

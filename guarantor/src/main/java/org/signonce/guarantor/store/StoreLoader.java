@@ -99,7 +99,10 @@ public final class StoreLoader {
             }
             KeyRange[] skippedRanges =
                     skippedShards.stream().map(ShardConfiguration::range).toArray(KeyRange[]::new);
-            if (Arrays.stream(skippedRanges).mapToLong(range -> range.end() - range.start()).sum() == PartitionKey.LIMIT) {
+            if (Arrays.stream(skippedRanges)
+                            .mapToLong(range -> range.end() - range.start())
+                            .sum()
+                    == PartitionKey.LIMIT) {
                 entries.forEach(target::replayWithoutRecords);
             } else {
                 entries.forEach(entry -> target.replayEntry(entry, key -> !containsKey(skippedRanges, key)));

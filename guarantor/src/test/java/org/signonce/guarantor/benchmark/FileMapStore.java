@@ -20,7 +20,8 @@ record FileMapStore(Path dataDirectory, ProductionEnvironment environment) imple
 
     ShardMap readMap() {
         try {
-            return new ByteReader(NETWORK_ID, Files.readAllBytes(dataDirectory.resolve("map"))).readFully(ShardMap::readFrom);
+            return new ByteReader(NETWORK_ID, Files.readAllBytes(dataDirectory.resolve("map")))
+                    .readFully(ShardMap::readFrom);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

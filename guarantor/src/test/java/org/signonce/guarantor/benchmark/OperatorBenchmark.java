@@ -49,21 +49,27 @@ public final class OperatorBenchmark {
         CertificateAuthority.generate(ORGANIZATION).write(dataDirectory.resolve("ca.pem"));
         CertificateAuthority acquirer = CertificateAuthority.generate(ACQUIRER);
         acquirer.write(dataDirectory.resolve("acquirer.pem"));
-        var mapStore = new FileMapStore(dataDirectory, createBuilder(dataDirectory, "driver").build());
+        var mapStore = new FileMapStore(
+                dataDirectory, createBuilder(dataDirectory, "driver").build());
         mapStore.writeMap(ShardMap.createGenesis(listNodes(), List.of(0), SHARD_COUNT));
         prefillNodes(dataDirectory, network.networkId, Integer.parseInt(arguments[1]));
         List<Process> processes = new ArrayList<>();
         try {
             for (int index = 0; index < NODE_COUNT; index++) {
-                String command = "exec %s %s %s n$0".formatted(arguments[4], OperatorNode.class.getName(), dataDirectory);
-                processes.add(new ProcessBuilder("sh", "-c", command, Integer.toString(index)).inheritIO().start());
+                String command =
+                        "exec %s %s %s n$0".formatted(arguments[4], OperatorNode.class.getName(), dataDirectory);
+                processes.add(new ProcessBuilder("sh", "-c", command, Integer.toString(index))
+                        .inheritIO()
+                        .start());
             }
             activateShards(mapStore, dataDirectory);
-            ProductionEnvironment ledger = createBuilder(dataDirectory, "ledger").build();
+            ProductionEnvironment ledger =
+                    createBuilder(dataDirectory, "ledger").build();
             var feed = new ReceiptFeed(ledger);
             ledger.listen(HOST, LEDGER_PORT);
             for (int index = 0; index < GATEWAY_COUNT; index++) {
-                new SkewedVoteLoad(network, readDirectory(dataDirectory), acquirer.issue("g" + index, HOST), feed, index)
+                new SkewedVoteLoad(
+                                network, readDirectory(dataDirectory), acquirer.issue("g" + index, HOST), feed, index)
                         .start(Integer.parseInt(arguments[2]) / GATEWAY_COUNT);
             }
             Thread.sleep(Duration.ofSeconds(Integer.parseInt(arguments[3])));
@@ -79,18 +85,26 @@ public final class OperatorBenchmark {
 
     static List<NodeEntry> listNodes() {
         return IntStream.range(0, NODE_COUNT)
-                .mapToObj(index -> new NodeEntry("n" + index, new Endpoint(ORGANIZATION, HOST, LEDGER_PORT + 1 + index), false))
+                .mapToObj(index ->
+                        new NodeEntry("n" + index, new Endpoint(ORGANIZATION, HOST, LEDGER_PORT + 1 + index), false))
                 .toList();
     }
 
     static NetworkDirectory readDirectory(Path dataDirectory) {
         TestNetwork network = createNetwork();
-        String certificate = CertificateAuthority.read(dataDirectory.resolve("ca.pem")).getCertificatePem();
+        String certificate =
+                CertificateAuthority.read(dataDirectory.resolve("ca.pem")).getCertificatePem();
         List<Endpoint> endpoints = listNodes().stream().map(NodeEntry::endpoint).toList();
         return new NetworkDirectory(
                 network.parameters,
-                List.of(new NetworkDirectory.Organization(ORGANIZATION, certificate), new NetworkDirectory.Organization(ACQUIRER, CertificateAuthority.read(dataDirectory.resolve("acquirer.pem")).getCertificatePem())),
-                List.of(new NetworkDirectory.Operator(ORGANIZATION, network.committee.operators().getFirst(), endpoints)),
+                List.of(
+                        new NetworkDirectory.Organization(ORGANIZATION, certificate),
+                        new NetworkDirectory.Organization(
+                                ACQUIRER,
+                                CertificateAuthority.read(dataDirectory.resolve("acquirer.pem"))
+                                        .getCertificatePem())),
+                List.of(new NetworkDirectory.Operator(
+                        ORGANIZATION, network.committee.operators().getFirst(), endpoints)),
                 List.of(network.committee),
                 List.of(new NetworkDirectory.LedgerPartition(new Endpoint(ORGANIZATION, HOST, LEDGER_PORT), null)),
                 List.of(),
@@ -99,7 +113,8 @@ public final class OperatorBenchmark {
 
     static EnvironmentBuilder createBuilder(Path dataDirectory, String name) {
         return ProductionEnvironment.builder(name, readDirectory(dataDirectory))
-                .setIdentity(CertificateAuthority.read(dataDirectory.resolve("ca.pem")).issue(name, HOST));
+                .setIdentity(CertificateAuthority.read(dataDirectory.resolve("ca.pem"))
+                        .issue(name, HOST));
     }
 
     private static void prefillNodes(Path dataDirectory, NetworkId networkId, int lockCount) {
@@ -131,9 +146,12 @@ public final class OperatorBenchmark {
         for (int index = 0; index < shards.size(); index++) {
             ReconfigurationPlan plan = ReconfigurationPlan.createFailover(
                     shards.get(index),
-                    IntStream.range(index, index + 3).mapToObj(node -> "n" + node % NODE_COUNT).toList());
+                    IntStream.range(index, index + 3)
+                            .mapToObj(node -> "n" + node % NODE_COUNT)
+                            .toList());
             ReconfigurationResult result = mapStore.environment()
-                    .await(callback -> new Reconfigurer(mapStore.environment(), mapStore).reconfigure(plan, _ -> {}, callback));
+                    .await(callback ->
+                            new Reconfigurer(mapStore.environment(), mapStore).reconfigure(plan, _ -> {}, callback));
             if (!(result instanceof ReconfigurationResult.Activated)) {
                 throw new IllegalStateException("the reconfiguration ended with " + result);
             }

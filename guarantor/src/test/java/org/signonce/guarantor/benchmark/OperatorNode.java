@@ -57,7 +57,8 @@ public final class OperatorNode {
         while (!environment.callOnLoop(() -> node.getStatus().containsKey("lock_count"))) {
             Thread.sleep(100);
         }
-        environment.listen(OperatorBenchmark.HOST, mapStore.readMap().getEndpoint(nodeId).port());
+        environment.listen(
+                OperatorBenchmark.HOST, mapStore.readMap().getEndpoint(nodeId).port());
         Files.createFile(dataDirectory.resolve(nodeId + ".ready"));
         for (int second = REPORT_SECONDS; !environment.isStopped(); second += REPORT_SECONDS) {
             Thread.sleep(Duration.ofSeconds(REPORT_SECONDS));
@@ -102,13 +103,19 @@ public final class OperatorNode {
         return sorted.length == 0
                 ? "none"
                 : "p50 %.1f p99 %.1f max %.0f"
-                        .formatted(sorted[sorted.length / 2] / 1e6, sorted[sorted.length * 99 / 100] / 1e6, sorted[sorted.length - 1] / 1e6);
+                        .formatted(
+                                sorted[sorted.length / 2] / 1e6,
+                                sorted[sorted.length * 99 / 100] / 1e6,
+                                sorted[sorted.length - 1] / 1e6);
     }
 
     /** Returns the environment with a network that times the replication calls and the vote requests. */
     private Environment createTimedEnvironment() {
         Network network = createProxy(Network.class, (_, method, arguments) -> {
-            if (arguments != null && arguments.length == 4 && arguments[1] instanceof EncodedRequest<?> request && request.method().equals(MemberMethods.REPLICATE)) {
+            if (arguments != null
+                    && arguments.length == 4
+                    && arguments[1] instanceof EncodedRequest<?> request
+                    && request.method().equals(MemberMethods.REPLICATE)) {
                 arguments[3] = timeCallback((Consumer<?>) arguments[3]);
             } else if (method.getName().equals("register") && arguments[0].equals(GuarantorMethods.VOTE)) {
                 arguments[1] = timeHandler((Handler<?, ?>) arguments[1]);
@@ -117,7 +124,8 @@ public final class OperatorNode {
         });
         return createProxy(
                 Environment.class,
-                (_, method, arguments) -> method.getName().equals("getNetwork") ? network : method.invoke(environment, arguments));
+                (_, method, arguments) ->
+                        method.getName().equals("getNetwork") ? network : method.invoke(environment, arguments));
     }
 
     private <T> Consumer<T> timeCallback(Consumer<T> callback) {

@@ -21,7 +21,9 @@ final class ReceiptFeed {
         this.environment = environment;
         environment.runOnLoop(() -> environment
                 .getNetwork()
-                .register(SettlementFeedMethods.READ_SETTLEMENT_FEED, (_, query, responder) -> responder.respond(takePage(query.keys()))));
+                .register(
+                        SettlementFeedMethods.READ_SETTLEMENT_FEED,
+                        (_, query, responder) -> responder.respond(takePage(query.keys()))));
     }
 
     /** Thread-safe. */

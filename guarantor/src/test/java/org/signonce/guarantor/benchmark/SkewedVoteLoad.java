@@ -41,12 +41,15 @@ final class SkewedVoteLoad {
     private final GuarantorClient client;
     private final BlockingQueue<List<Payment>> batches = new ArrayBlockingQueue<>(BATCHES_PER_SECOND);
 
-    SkewedVoteLoad(TestNetwork network, NetworkDirectory directory, TlsIdentity identity, ReceiptFeed feed, int gatewayIndex) {
+    SkewedVoteLoad(
+            TestNetwork network, NetworkDirectory directory, TlsIdentity identity, ReceiptFeed feed, int gatewayIndex) {
         this.network = network;
         this.feed = feed;
         wallets = OperatorBenchmark.createNetwork();
         wallets.random.setSeed(100L + gatewayIndex);
-        environment = ProductionEnvironment.builder("load", directory).setIdentity(identity).build();
+        environment = ProductionEnvironment.builder("load", directory)
+                .setIdentity(identity)
+                .build();
         client = new GuarantorClient(environment, directory);
     }
 
@@ -56,9 +59,12 @@ final class SkewedVoteLoad {
     }
 
     private void signBatches(int batchSize) {
-        List<SigningKey> owners = Stream.generate(wallets::createKey).limit(LOCKS_PER_TREE).toList();
-        Iterator<ProvenLock> newLocks = Stream.generate(() -> createLocks(owners)).flatMap(List::stream).iterator();
-        List<ProvenLock> busyLocks = Stream.generate(newLocks::next).limit(BUSY_WALLET_COUNT).toList();
+        List<SigningKey> owners =
+                Stream.generate(wallets::createKey).limit(LOCKS_PER_TREE).toList();
+        Iterator<ProvenLock> newLocks =
+                Stream.generate(() -> createLocks(owners)).flatMap(List::stream).iterator();
+        List<ProvenLock> busyLocks =
+                Stream.generate(newLocks::next).limit(BUSY_WALLET_COUNT).toList();
         long[] nextOffsets = new long[BUSY_WALLET_COUNT];
         int newLockCount = 0;
         while (!environment.isStopped()) {
@@ -84,14 +90,16 @@ final class SkewedVoteLoad {
         List<Lock> locks = owners.stream()
                 .map(owner -> new Lock(new LockTerms(owner.getPublicKey(), 0, fallbackTimeMillis), 1L << 30, origin))
                 .toList();
-        MerkleTree tree = MerkleTree.build(network.networkId, LOCKS_PER_TREE, index -> locks.get(index).computeId(network.networkId));
+        MerkleTree tree = MerkleTree.build(
+                network.networkId, LOCKS_PER_TREE, index -> locks.get(index).computeId(network.networkId));
         SignedHeader header = SignedHeader.sign(
                 network.networkId,
                 new BatchHeader(1, network.parameters.getBatchTimeMillis(1), Hash.ZERO, tree.getRoot(), Hash.ZERO),
                 SignedHeader.Status.CONFIRMED,
                 network.ledgerKey);
         return IntStream.range(0, LOCKS_PER_TREE)
-                .mapToObj(index -> new ProvenLock(locks.get(index), new LockProof.BatchInclusion(tree.getPath(index), header)))
+                .mapToObj(index ->
+                        new ProvenLock(locks.get(index), new LockProof.BatchInclusion(tree.getPath(index), header)))
                 .toList();
     }
 
@@ -100,11 +108,13 @@ final class SkewedVoteLoad {
         if (batch != null) {
             client.requestVotes(network.committee.operators().getFirst(), batch, Duration.ofSeconds(2), outcomes -> {
                 if (outcomes.getFirst() instanceof VoteOutcome.Voted(int index, Vote vote)) {
-                    feed.addTree(batch.get(index).spend().partitionKey(), vote.root().tree());
+                    feed.addTree(
+                            batch.get(index).spend().partitionKey(), vote.root().tree());
                 }
             });
         }
         long intervalNanos = 1_000_000_000 / BATCHES_PER_SECOND;
-        environment.schedule(Duration.ofNanos(intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos)), this::sendBatch);
+        environment.schedule(
+                Duration.ofNanos(intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos)), this::sendBatch);
     }
 }

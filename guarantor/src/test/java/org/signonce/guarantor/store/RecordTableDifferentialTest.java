@@ -264,9 +264,11 @@ class RecordTableDifferentialTest {
         copiedSequences.put(copy, sequence);
     }
 
-    private void copyPass(LoggedTable source, LoggedTable target, KeyRange range, long afterSequence, boolean isSealed) {
+    private void copyPass(
+            LoggedTable source, LoggedTable target, KeyRange range, long afterSequence, boolean isSealed) {
         for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
-            LockPage page = source.getTable().readPage(range, afterSequence, cursor, pageBytes, 0, /* defersBusyLocks= */ !isSealed);
+            LockPage page = source.getTable()
+                    .readPage(range, afterSequence, cursor, pageBytes, 0, /* defersBusyLocks= */ !isSealed);
             target.write(page.locks());
             assertThat(target.getTable().containsPage(page.locks())).isTrue();
             cursor = page.next();

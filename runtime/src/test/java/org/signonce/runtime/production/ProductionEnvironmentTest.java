@@ -76,8 +76,8 @@ class ProductionEnvironmentTest {
     void shouldRunBackgroundSlicesOnABusyEventLoop() {
         try (ProductionEnvironment environment = createBuilder().build()) {
             environment.execute(() -> requeueTask(environment));
-            assertThat(environment.<Boolean>await(callback ->
-                            environment.executeInBackground(() -> environment.executeInBackground(() -> callback.accept(true)))))
+            assertThat(environment.<Boolean>await(callback -> environment.executeInBackground(
+                            () -> environment.executeInBackground(() -> callback.accept(true)))))
                     .isTrue();
         }
     }

@@ -63,7 +63,9 @@ class BackgroundWorkDifferentialTest {
                         addSpend(source, random.nextInt(spends.size() + 1));
                     }
                 }
-                target.getTable().splitPage(page.locks(), 1 << random.nextInt(16)).forEach(target::writeInBackground);
+                target.getTable()
+                        .splitPage(page.locks(), 1 << random.nextInt(16))
+                        .forEach(target::writeInBackground);
                 cursor = page.next();
             }
             afterSequence = startSequence;
@@ -105,7 +107,9 @@ class BackgroundWorkDifferentialTest {
         awaitDurable(store);
         machine.losePower();
         RecordTable replayed = LockStore.open(machine.boot(), NETWORK_ID).getTable();
-        assertThat(spends).filteredOn(spend -> isRecorded(replayed, spend)).containsExactlyInAnyOrderElementsOf(expectedSpends);
+        assertThat(spends)
+                .filteredOn(spend -> isRecorded(replayed, spend))
+                .containsExactlyInAnyOrderElementsOf(expectedSpends);
     }
 
     @ParameterizedTest
@@ -114,7 +118,9 @@ class BackgroundWorkDifferentialTest {
         LockStore store = createSource(seed);
         int maxLockCount = 1 << random.nextInt(6, 13);
         for (long nowSeconds = 1_000; nowSeconds <= 2_000; nowSeconds += 1_000) {
-            Set<LockKey> expectedLocks = spends.stream().map(spend -> spend.ranges().getFirst().lock()).collect(Collectors.toSet());
+            Set<LockKey> expectedLocks = spends.stream()
+                    .map(spend -> spend.ranges().getFirst().lock())
+                    .collect(Collectors.toSet());
             List<LockKey> visitedLocks = new ArrayList<>();
             for (KeyRange keys = KeyRange.ALL; keys != null; ) {
                 keys = store.getTable().sweep(keys, 0, nowSeconds, maxLockCount, _ -> {}, visitedLocks::add);
