@@ -113,6 +113,7 @@ and mark the entries that it supersedes.
 - [Why single stalls failed taps](decisions/single-stalls.md)
 - [Small locks and closed locks](decisions/small-and-closed-locks.md)
 - [A failover and a restart with 40 million locks](decisions/standby-copies.md)
+- [A guarantor's background work yields to votes](decisions/background-work.md)
 - [What a terminal logs](decisions/terminal-intent-log.md)
 - [Terminals choose the home of a payment ID](decisions/terminals-choose-a-home.md)
 - [Test tiers](decisions/test-tiers.md)

@@ -12,7 +12,7 @@ import org.signonce.runtime.rpc.Network;
  * @param batchIntervalMicros the longest time for which a request waits for those of other connections, to share one commit
  * @param validationParallelism the largest number of batches that are validated at the same time
  * @param replicationTimeoutMillis how long a primary waits for a backup
- * @param pageBytes the size of one page of a copy or checkpoint, which bounds the delay that either adds to a vote
+ * @param pageBytes the size of one page of a copy
  * @param checkpointMinLogBytes the log size below which no checkpoint starts
  * @param checkpointBytesPerSecond the rate at which a checkpoint or a standby copy writes
  * @param maxUnsettledRecords how many old records of unsettled spends a node keeps before it coalesces by age alone
