@@ -80,4 +80,4 @@ therefore gained nothing here. It stays because a deleted shard's slots are now 
 ## Smaller pages
 
 At the full scale, a node's event loop went from 30 to 50% busy while it copied and checkpointed, and its commits of over 10 ms from 12 to 34%. A page of 256 KiB blocks the loop for several milliseconds, so pages of 64 KiB were tried
-with `FailoverBenchmark DIRECTORY 12000000 78000 70`, once each on 6 cores. A write's p99 fell from 10 to 14 ms to mostly 8, but its median rose by 0.4 ms, and a failover's pause from 0.4 s to 0.4 to 0.7. That is too little beside a quorum of 45 ms, so the pages stay.
+with `FailoverBenchmark DIRECTORY 12000000 78000 70`, once each on 6 cores. A write's p99 fell from 10 to 14 ms to mostly 8, but its median rose by 0.4 ms, and a failover's pause from 0.4 s to 0.4 to 0.7. That is too little beside a quorum of 45 ms, so the pages stay. They are now [read and added in slices](background-work.md).

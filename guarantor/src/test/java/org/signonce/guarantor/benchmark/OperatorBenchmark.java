@@ -25,7 +25,7 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.tls.CertificateAuthority;
 
 /**
- * Loads one operator of four processes and eight shards with votes whose spends settle. Each {@link OperatorNode}
+ * Loads one operator of four processes and eight shards with votes whose spends settle. Each {@link ReportingNode}
  * prints its latencies and its CPU time. This process is the gateways, the ledger and the controller.
  *
  * <p>Arguments: {@code DATA_DIRECTORY LOCK_COUNT VOTES_PER_SECOND SECONDS NODE_COMMAND}. The directory must not exist. The shell
@@ -57,7 +57,7 @@ public final class OperatorBenchmark {
         try {
             for (int index = 0; index < NODE_COUNT; index++) {
                 String command =
-                        "exec %s %s %s n$0".formatted(arguments[4], OperatorNode.class.getName(), dataDirectory);
+                        "exec %s %s %s n$0".formatted(arguments[4], ReportingNode.class.getName(), dataDirectory);
                 processes.add(new ProcessBuilder("sh", "-c", command, Integer.toString(index))
                         .inheritIO()
                         .start());

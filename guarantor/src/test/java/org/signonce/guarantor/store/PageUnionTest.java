@@ -32,10 +32,13 @@ class PageUnionTest {
             Set<Long> expectedCoins = new HashSet<>();
             int sharedCount = random.nextInt(1, 5);
             for (int step = 0; step < sharedCount + random.nextInt(5); step++) {
-                List<RecordTable> tables = step < sharedCount ? List.of(source, target) : List.of(random.nextInt(4) == 0 ? target : source);
+                List<RecordTable> tables = step < sharedCount
+                        ? List.of(source, target)
+                        : List.of(random.nextInt(4) == 0 ? target : source);
                 long coin = random.nextInt(4) == 0 ? random.nextInt(COIN_COUNT) : step;
                 Hash spendId = new Hash(1, coin, random.nextInt(8) / 7, 0);
-                var spend = new SpendRecord(spendId, List.of(new SpendRecord.Range(KEY, 1L << 40, coin, coin + 1)), random.nextInt(8) == 0);
+                var spend = new SpendRecord(
+                        spendId, List.of(new SpendRecord.Range(KEY, 1L << 40, coin, coin + 1)), random.nextInt(8) == 0);
                 tables.forEach(table -> table.addSpend(spend, 0));
                 expectedCoins.add(coin);
                 if (random.nextInt(8) == 0) {

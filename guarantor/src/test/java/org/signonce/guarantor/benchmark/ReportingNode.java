@@ -23,7 +23,7 @@ import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.rpc.Responder;
 
 /** One node of {@link OperatorBenchmark}. Every 10 s it prints its rates, its CPU time and the latency of its replication calls. */
-public final class OperatorNode {
+public final class ReportingNode {
     private static final int REPORT_SECONDS = 10;
 
     private final ProductionEnvironment environment;
@@ -33,7 +33,7 @@ public final class OperatorNode {
     private Map<String, Double> previousSamples = Map.of();
     private Map<String, Double> samples = Map.of();
 
-    private OperatorNode(ProductionEnvironment environment, String nodeId) {
+    private ReportingNode(ProductionEnvironment environment, String nodeId) {
         this.environment = environment;
         this.nodeId = nodeId;
     }
@@ -44,7 +44,7 @@ public final class OperatorNode {
         ProductionEnvironment environment = OperatorBenchmark.createBuilder(dataDirectory, nodeId)
                 .openDataDirectory(dataDirectory.resolve(nodeId))
                 .build();
-        var reporter = new OperatorNode(environment, nodeId);
+        var reporter = new ReportingNode(environment, nodeId);
         var mapStore = new FileMapStore(dataDirectory, environment);
         var node = new GuarantorNode(
                 reporter.createTimedEnvironment(),
