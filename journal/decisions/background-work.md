@@ -20,7 +20,7 @@ Nine operators on quiet hosts repeated that (4db18472): from 3 to 10 million loc
 | The spare keeps the bytes of a lock that contains its stored one. The next copy usually extends those bytes, and then needs no decoding | Not measured by itself. Decoding and merging were about half of the spare's share |
 | A pass over a serving member omits a changed lock of 256 bytes or more, and gives it a new sequence number. The next pass sends it unless it has changed again, and a sealed pass always does | The calculation was 4 MB/s of copies instead of 9. The measurement is about 6.3 instead of 7 to 8 |
 | A checkpoint starts at three tables, or at one table and 1.5 GiB if that is less | The median node logs 12 to 15 MB/s instead of 18 to 21, nearly all through this change. The log takes up to 2 GB more, and a restart of all nodes replays that too |
-| A replay that skips every shard decodes no spend and no page | With 40 million locks, 2.7 s instead of 4.0 |
+| A replay that skips every shard decodes no spend and no page | In `FailoverBenchmark`, 2.7 s instead of 4.0. In the fleet, with the longer log, a node was ready 19 to 20 s after a power loss, against 15 and 21 before |
 
 An omitted lock needs no new rule for the completeness of a copy: it is a change after the pass began, like any other. So no message or stored format changed.
 The first design omitted every large lock until the seal. A ledger outage makes most locks large, and the failover would then have copied them all.
