@@ -370,6 +370,11 @@ A gateway with spare capacity now keeps the reversals of a lane whose gateways a
 
 The generators, with 3 cores each, were idle for only 17% of the time, and their threads waited for a core longer than they ran.
 
+## Run 7: the peak, and a lost site
+
+The question: with background work that yields, the new rule for saturated gateways and cheaper failed taps, does the whole fleet hold the peak for five minutes under its faults? And what fails when it then loses a site, which it has never tried?
+The servers keep their 908 cores. The generators get 39 machines with 4 cores, so that they do not fail their own taps. That makes 319 machines and **1,064 cores, above the target's 1,000.**
+
 ## What stands in the way
 
 - **A guarantor's event loop also does its background work.** At the peak, copies, sweeps and checkpoints take it from 40 to over 60% once a node has 9 million locks, while half of the machine is idle. A commit waits for three such loops, and a vote for 36 operators.
