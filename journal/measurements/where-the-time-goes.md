@@ -373,7 +373,43 @@ The generators, with 3 cores each, were idle for only 17% of the time, and their
 ## Run 7: the peak, and a lost site
 
 The question: with background work that yields, the new rule for saturated gateways and cheaper failed taps, does the whole fleet hold the peak for five minutes under its faults? And what fails when it then loses a site, which it has never tried?
-The servers keep their 908 cores. The generators get 39 machines with 4 cores, so that they do not fail their own taps. That makes 319 machines and **1,064 cores, above the target's 1,000.**
+The servers have 912 cores. The generators get 39 machines with 4 cores, so that they do not fail their own taps. That makes 319 machines and **1,068 cores, above the target's 1,000.**
+
+### Result (4d430438 with those three changes)
+
+**The peak held for six minutes at a success of 0.987,** and the quorum no longer grew with the tables. The loss of the site then failed nine taps of ten, and three ledger partitions did not recover from it.
+A generator's call to one of them timed out in the drain, so **the history was not checked**. The hosts were about as quiet as in run 6, and quieter than in run 5, so the runs do not isolate the changes.
+
+| Seconds | Event | Success in each 10 s | p50, ms |
+|---|---|---|---|
+| 0 to 360 | 18 node faults, four of them of gateways | 0.88 to 1.0. Of 36 intervals, 27 had 0.99 and 12 had 0.999 | 97 to 150 |
+| 370 to 420 | One site's 95 nodes paused | **0.08 to 0.11** | 256 |
+| 430 to 450 | They have resumed | 0.37 to 0.69 | 190 to 219 |
+
+From 280 to 320 s, in percent: median / 90th percentile / highest machine.
+
+| | Gateways | Ledger and watchtowers | Guarantors | Generators |
+|---|---|---|---|---|
+| Computing in Java | 21 / 23 / 23 | 24 / 61 / 70 | 36 / 44 / 55 | 18 / 20 / 21 |
+| Sending | 25 / 27 / 29 | 11 / 19 / 31 | 11 / 13 / 16 | 18 / 19 / 20 |
+| Withheld by the host | 2 / 4 / 9 | 2 / 8 / 20 | 1 / 7 / 52 | 2 / 13 / 56 |
+| Idle with a disk request pending | 2 / 2 / 2 | 0 / 1 / 1 | 3 / 3 / 4 | 3 / 3 / 4 |
+| Idle | 50 / 55 / 56 | 62 / 88 / 89 | 47 / 84 / 93 | 59 / 63 / 65 |
+| The busiest thread, of one core | 49 / 52 / 54 | 16 / 48 / 50 | 57 / 71 / 82 | 16 / 19 / 20 |
+
+The stages' medians and 99th percentiles were 8 and 20 ms for the batch, 3 and 8 for validation, 47 and 65 for the quorum, 0 for the payment ID, and 17 and 37 for the outbox.
+A guarantor's median commit stayed at 7 to 9 ms from 3 to 15 million locks. Its loop still went from 41 to 59% busy, but that work now [yields](../decisions/background-work.md).
+
+| The peak's failures | Cause |
+|---|---|
+| The first 10 s, at 0.88 | All three gateways of one lane were on hosts that withheld 10 to 33%. Unlike in the run before, the lane recovered when that ended |
+| 0.93 to 0.97 around two of the four gateway faults | Another gateway's host withheld 40 to 52% at the same time. Forwards tripled, and every lane's payments waited 6 to 14 ms longer for their IDs |
+| Intervals between 0.98 and 0.999 | Mostly one generator, with a success of 0.5 to 0.95, whose host withheld up to 56% |
+
+**Without the site, four operators set every tap's latency.** Exactly 36 counted. From one gateway, 32 of them answered in 22 to 62 ms, and four in 94 to 128. Each of the four had one machine whose host withheld 40 to 55%, and that machine
+is a member of three quarters of its operator's shards. The quorum took about 150 ms. The controller replaces a member that is silent, but not one that is slow.
+
+**Three of eight ledger partitions collapsed afterwards.** One had its event loop 96% busy for three minutes, also without load, while it decided about 1,000 items a second. The healthy ones decided 45,000 and drained in two minutes.
 
 ## What stands in the way
 
