@@ -1139,22 +1139,23 @@ components:
       additionalProperties: false
       properties:
         id: {type: integer}
-        state: {type: string, enum: [open, closed], description: A closed committee gets no new locks. Its existing locks still pay.}
+        state: {type: string, enum: [open, closed], description: A closed committee gets no new locks. Its existing locks still pay while enough members are neither convicted nor revoked.}
         threshold: {type: integer}
         size: {type: integer}
         collusion_threshold: {type: integer, description: The operators that a double spend needs.}
-        tolerated_failures: {type: integer, description: The unconvicted operators that may be down.}
+        tolerated_failures: {type: integer, description: How many of the operators that are neither convicted nor revoked may be down.}
         min_bond_cover: {$ref: "#/components/schemas/Sum", description: The least that the bonds of such colluders hold beyond their pending claims.}
         members:
           type: array
           items:
             type: object
-            required: [key, convicted, bond, pending_claim_amount, paid_claim_amount]
+            required: [key, convicted, revoked, bond, pending_claim_amount, paid_claim_amount]
             additionalProperties: false
             properties:
               name: {type: string}
               key: {$ref: "#/components/schemas/Hex"}
               convicted: {type: boolean}
+              revoked: {type: boolean, description: Whether the operator has revoked this voting key. Its votes then count for no payment.}
               bond: {$ref: "#/components/schemas/Sum"}
               pending_claim_amount: {$ref: "#/components/schemas/Sum"}
               paid_claim_amount: {$ref: "#/components/schemas/Sum"}
@@ -1188,7 +1189,7 @@ components:
           minimum: 0
           maximum: 64
           default: 0
-          description: Votes beyond the threshold. A committee with too few unconvicted members gives `pending` with the reason `insufficient_votes`.
+          description: Votes beyond the threshold. A committee with too few members that are neither convicted nor revoked gives `pending` with the reason `insufficient_votes`.
     Payment:
       type: object
       description: The answer to a submission has no `paid_amount`, `refunded_amount` or `owed_amount`. All others have the three.

@@ -127,6 +127,7 @@ and mark the entries that it supersedes.
 - [Wallet renewal, recovery and restore](decisions/wallet-life-cycle.md). **Superseded in part** by [Recovering coins in a wide committee](decisions/wallet-recovery.md)
 - [A wallet reads its key's transfers once after each opening](decisions/wallet-reads-transfers-after-opening.md)
 - [Recovering coins in a wide committee](decisions/wallet-recovery.md). **Superseded in part** by [Releasing coins whose votes split](decisions/releases.md)
+- [Revoking a voting key](decisions/voting-key-revocation.md)
 - [Warm-up before a node is ready](decisions/warm-up.md)
 - [The watchtower's index](decisions/watchtower-index.md)
 - [Webhooks](decisions/webhooks.md)

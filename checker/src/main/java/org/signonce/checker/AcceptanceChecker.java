@@ -33,7 +33,7 @@ final class AcceptanceChecker {
             if (history.hasSubmission()) {
                 checkSettledCoins(history);
                 checkFinalReversal(history);
-                checkConvictions(history);
+                checkExcludedVoters(history);
             }
         }
     }
@@ -123,7 +123,7 @@ final class AcceptanceChecker {
         }
     }
 
-    private void checkConvictions(SpendEvents history) {
+    private void checkExcludedVoters(SpendEvents history) {
         long convictedMask = 0;
         List<Bytes32> operators = history.committee.operators();
         for (int member = 0; member < operators.size(); member++) {
@@ -132,10 +132,15 @@ final class AcceptanceChecker {
                 convictedMask |= 1L << member;
             }
         }
-        if (convictedMask == 0) {
-            return;
+        long revokedMask = history.spend.payee().equals(history.spend.owner())
+                ? 0
+                : context.revocations().computeRevokedMask(operators, history.firstSendTimeMillis);
+        if (convictedMask != 0) {
+            findings.addCount("submissions_after_conviction", 1);
         }
-        findings.addCount("submissions_after_conviction", 1);
+        if (revokedMask != 0) {
+            findings.addCount("submissions_after_revocation", 1);
+        }
         // A terminal gets no certificate, so the ledger's stands for it. That of a voided spend may count any vote.
         long voterMask = history.hasHonestSubmission
                         && history.acceptedTapCount > 0
@@ -143,13 +148,23 @@ final class AcceptanceChecker {
                         && history.acceptedVoterMask == 0
                 ? history.settlementVoterMask
                 : history.acceptedVoterMask;
-        if (history.committee.isQuorum(voterMask) && !history.committee.isQuorum(voterMask & ~convictedMask)) {
+        if (!history.committee.isQuorum(voterMask)) {
+            return;
+        }
+        if (!history.committee.isQuorum(voterMask & ~convictedMask)) {
             findings.addViolation(
                     Check.CONVICTED_VOTE_ACCEPTED,
                     "spend %s was accepted with voterMask=%d, although the gateways had convictedMask=%d",
                     history.spend.id(),
                     voterMask,
                     convictedMask);
+        } else if (!history.committee.isQuorum(voterMask & ~convictedMask & ~revokedMask)) {
+            findings.addViolation(
+                    Check.REVOKED_VOTE_ACCEPTED,
+                    "spend %s was accepted with voterMask=%d, although the ledger had revokedMask=%d",
+                    history.spend.id(),
+                    voterMask,
+                    revokedMask);
         }
     }
 }

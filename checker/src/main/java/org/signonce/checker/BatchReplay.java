@@ -28,6 +28,7 @@ import org.signonce.checker.wire.LedgerEntry.Conviction;
 import org.signonce.checker.wire.LedgerEntry.FundedRefund;
 import org.signonce.checker.wire.LedgerEntry.Funding;
 import org.signonce.checker.wire.LedgerEntry.GenesisBond;
+import org.signonce.checker.wire.LedgerEntry.IdentityRegistration;
 import org.signonce.checker.wire.LedgerEntry.Ignored;
 import org.signonce.checker.wire.LedgerEntry.Issue;
 import org.signonce.checker.wire.LedgerEntry.LockCredit;
@@ -47,6 +48,7 @@ import org.signonce.checker.wire.LedgerEntry.Reversal;
 import org.signonce.checker.wire.LedgerEntry.Settlement;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
 import org.signonce.checker.wire.LedgerEntry.Transfer;
+import org.signonce.checker.wire.LedgerEntry.VotingKeyRevocation;
 import org.signonce.checker.wire.MerkleAccumulator;
 import org.signonce.checker.wire.SpendFields;
 import org.signonce.checker.wire.Wire;
@@ -190,6 +192,8 @@ final class BatchReplay {
                     LedgerEntry.LockLimit _,
                     Conviction _,
                     CommitteeRegistration _,
+                    IdentityRegistration _,
+                    VotingKeyRevocation _,
                     ClaimExtension _,
                     ClaimPromotion _,
                     Policy _,

@@ -12,6 +12,7 @@ record CheckContext(
         ClaimChecker claims,
         PolicyChecker policy,
         AcquirerChecker acquirers,
+        RevocationChecker revocations,
         LedgerChecker ledger,
         ReturnDeadlines deadlines,
         OutageIntervals ledgerOutages,
@@ -22,6 +23,7 @@ record CheckContext(
         CommitteeTable committees = new CommitteeTable(facts);
         LedgerChecker ledger = new LedgerChecker(facts, findings);
         BondChecker bonds = new BondChecker(facts, ledger, findings);
+        ReturnDeadlines deadlines = new ReturnDeadlines(facts);
         return new CheckContext(
                 facts,
                 committees,
@@ -31,8 +33,9 @@ record CheckContext(
                 new ClaimChecker(facts, bonds, findings),
                 new PolicyChecker(facts, committees, bonds, findings),
                 new AcquirerChecker(facts, findings),
+                new RevocationChecker(deadlines, findings),
                 ledger,
-                new ReturnDeadlines(facts),
+                deadlines,
                 new OutageIntervals(),
                 findings);
     }
@@ -46,6 +49,7 @@ record CheckContext(
             bonds.applyEntry(entry, height);
             policy.applyEntry(entry, height);
             bank.applyEntry(entry, height);
+            revocations.applyEntry(entry, height);
         });
         claims.finishReplay(ledger.getLastHeight());
         acquirers.replayChanges();

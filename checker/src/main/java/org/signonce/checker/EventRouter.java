@@ -27,6 +27,7 @@ import org.signonce.checker.wire.LedgerEntry.Conviction;
 import org.signonce.checker.wire.LedgerEntry.FundedRefund;
 import org.signonce.checker.wire.LedgerEntry.Funding;
 import org.signonce.checker.wire.LedgerEntry.GenesisBond;
+import org.signonce.checker.wire.LedgerEntry.IdentityRegistration;
 import org.signonce.checker.wire.LedgerEntry.Ignored;
 import org.signonce.checker.wire.LedgerEntry.Issue;
 import org.signonce.checker.wire.LedgerEntry.LockCredit;
@@ -46,6 +47,7 @@ import org.signonce.checker.wire.LedgerEntry.Reversal;
 import org.signonce.checker.wire.LedgerEntry.Settlement;
 import org.signonce.checker.wire.LedgerEntry.SpendOutcome;
 import org.signonce.checker.wire.LedgerEntry.Transfer;
+import org.signonce.checker.wire.LedgerEntry.VotingKeyRevocation;
 import org.signonce.checker.wire.SpendFields;
 import org.signonce.checker.wire.Wire;
 
@@ -202,6 +204,7 @@ final class EventRouter {
             case PartialPayment _, Claim _, ClaimExtension _, ClaimPromotion _, ClaimCancellation _, ClaimPayment _ ->
                 routeToNetwork(location);
             case CommitteeRegistration _, Conviction _, AcquirerChange _ -> routeToNetwork(location);
+            case IdentityRegistration _, VotingKeyRevocation _ -> routeToNetwork(location);
             case Ignored _ -> {}
         }
     }

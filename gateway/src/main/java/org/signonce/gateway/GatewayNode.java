@@ -44,6 +44,7 @@ import org.signonce.gateway.replication.GroupMembership;
 import org.signonce.gateway.replication.GroupStateSynchronizer;
 import org.signonce.gateway.replication.PaymentIdHomes;
 import org.signonce.gateway.replication.ReversalAnnouncer;
+import org.signonce.gateway.replication.RevokedKeyReplica;
 import org.signonce.gateway.reversal.ReleaseService;
 import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.gateway.rpc.GatewayRpcServer;
@@ -155,6 +156,7 @@ public final class GatewayNode implements Node {
                         config.minQuorumOverlap()));
         new AnnouncementReplica(environment, directory, receiver.getAnnouncements()).start();
         AnnouncementRelay.start(environment, directory, self, receiver.getAnnouncements());
+        RevokedKeyReplica.start(environment, networkId, receiver);
         LedgerClient ledger = createLedgerClient(environment, Duration.ZERO);
 
         AdmissionControl admission = new AdmissionControl(environment, config);
@@ -414,6 +416,9 @@ public final class GatewayNode implements Node {
         if (components.receiver.getTimeBound().getBoundMillis().isEmpty()) {
             return "waiting for a bound on ledger time from the ledger or a peer";
         }
+        if (!components.receiver.hasCurrentRevocations()) {
+            return "waiting for the list of revoked voting keys from the ledger or a peer";
+        }
         return components.certificateOutbox.isRebuilt()
                 ? null
                 : "copying the outboxes of the other gateways; a new or damaged disk needs all of them";
@@ -439,6 +444,7 @@ public final class GatewayNode implements Node {
                     components.reversals.countUnreturnedSpends() + components.formerCompletions.countPendingSpends());
             status.put("backlog_age_millis", components.certificates.getBacklogAgeMillis());
             status.put("convicted_operators", components.receiver.getRegistry().listConvictedOperators());
+            status.put("revoked_operators", components.receiver.getRegistry().listRevokedKeys());
             components.receiver.getTimeBound().getBoundMillis().ifPresent(ms -> status.put("time_bound_millis", ms));
         }
         if (scrubber != null) {

@@ -132,6 +132,11 @@ public final class Spend implements Encodable {
         };
     }
 
+    /** Returns whether the payee is the owner's account or new lock. */
+    public boolean isToOwner() {
+        return payee.key().equals(owner);
+    }
+
     /** Returns whether the payee is a merchant: an account other than the owner's. */
     public boolean isMerchantPayment() {
         return switch (payee) {

@@ -144,7 +144,18 @@ class ConsoleTest {
     }
 
     private static String getConsoleUrl() {
-        String stderr = CLUSTER.runCommand("cluster", "up").requireSuccess().stderr();
+        return startConsole(CLUSTER);
+    }
+
+    /** Returns the snapshot that the console of {@code cluster} shows now. */
+    static String fetchSnapshot(ClusterExtension cluster) throws Exception {
+        URI url = URI.create(startConsole(cluster));
+        return fetchResponse(url, "GET", "/api/snapshot", getToken(url)).body();
+    }
+
+    /** Returns the URL of the console, and starts it unless it runs. */
+    private static String startConsole(ClusterExtension cluster) {
+        String stderr = cluster.runCommand("cluster", "up").requireSuccess().stderr();
         return stderr.substring(stderr.indexOf("http://")).strip();
     }
 

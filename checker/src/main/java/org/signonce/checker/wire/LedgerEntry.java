@@ -157,6 +157,10 @@ public sealed interface LedgerEntry {
 
     record CommitteeRegistration(int committeeId, List<Bytes32> operators, int threshold) implements LedgerEntry {}
 
+    record IdentityRegistration(Bytes32 operator, Bytes32 identityKey) implements LedgerEntry {}
+
+    record VotingKeyRevocation(Bytes32 signer, Bytes32 operator) implements LedgerEntry {}
+
     /** A change of which every partition has a copy. */
     sealed interface AcquirerChange extends LedgerEntry {}
 
@@ -331,6 +335,8 @@ public sealed interface LedgerEntry {
             case 16 -> new AcquirerRegistration(Bytes32.readKey(in), Bytes32.readKey(in));
             case 17 -> new KeyRotation(signer, Bytes32.readKey(in), Bytes32.readKey(in), Wire.readVarint(in));
             case 24 -> new LockLimit(readAmount(in));
+            case 36 -> new IdentityRegistration(Bytes32.readKey(in), Bytes32.readKey(in));
+            case 37 -> new VotingKeyRevocation(signer, Bytes32.readKey(in));
             default -> new Ignored();
         };
     }

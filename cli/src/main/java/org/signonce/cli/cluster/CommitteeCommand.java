@@ -32,6 +32,7 @@ public final class CommitteeCommand {
             int id,
             int threshold,
             List<String> operators,
+            List<String> revokedOperators,
             boolean retired,
             String state,
             int quorumOverlap,
@@ -43,8 +44,10 @@ public final class CommitteeCommand {
             List<Committee> committees = registry.fetchRegistry().committees();
             Map<PublicKey, String> names = registry.fetchOperatorNames();
             NetworkPolicy policy = registry.fetchPolicy();
+            List<PublicKey> revokedKeys = registry.fetchRevokedKeys();
             List<CommitteeRow> rows = committees.stream()
-                    .map(committee -> createRow(committee, CommitteeStates.getState(policy, committee.id()), names))
+                    .map(committee ->
+                            createRow(committee, CommitteeStates.getState(policy, committee.id()), names, revokedKeys))
                     .toList();
             var table = new TextTable("ID", "QUORUM", "STATE", "COLLUDERS NEEDED", "MAY BE DOWN", "OPERATORS");
             rows.forEach(row -> table.addRow(
@@ -53,7 +56,9 @@ public final class CommitteeCommand {
                     row.state(),
                     row.quorumOverlap(),
                     row.toleratedFailures(),
-                    String.join(" ", row.operators())));
+                    row.operators().stream()
+                            .map(name -> row.revokedOperators().contains(name) ? name + "(revoked)" : name)
+                            .collect(Collectors.joining(" "))));
             options.output.printResult(Map.of("committees", rows), table.toString());
         }
     }
@@ -80,7 +85,7 @@ public final class CommitteeCommand {
                     .map(name -> RegistryClient.findOperatorKey(names, name))
                     .toList();
             var committee = new Committee(committeeId, keys, quorum.threshold());
-            CommitteeGuard.requireQuorum(registry.fetchRegistry(), committee, "choose other --operators");
+            CommitteeGuard.requireQuorum(registry.fetchExcludedOperators(), committee, "choose other --operators");
             options.runOnce(null, List.of("committee register", committee), retry -> {
                 long height = submitRegistration(registry, committee, retry.getNonce(), options.readIssuerKey());
                 options.output.printResult(
@@ -111,18 +116,25 @@ public final class CommitteeCommand {
         }
     }
 
-    private static CommitteeRow createRow(Committee committee, CommitteeState state, Map<PublicKey, String> names) {
+    private static CommitteeRow createRow(
+            Committee committee, CommitteeState state, Map<PublicKey, String> names, List<PublicKey> revokedKeys) {
         CommitteeQuorum quorum = CommitteeQuorum.of(committee);
+        List<String> revokedNames = committee.operators().stream()
+                .filter(revokedKeys::contains)
+                .map(key -> names.getOrDefault(key, key.toString()))
+                .toList();
+        int toleratedFailures = quorum.getToleratedFailures() - revokedNames.size();
         return new CommitteeRow(
                 committee.id(),
                 committee.threshold(),
                 committee.operators().stream()
                         .map(key -> names.getOrDefault(key, key.toString()))
                         .toList(),
+                revokedNames,
                 state == CommitteeState.RETIRED,
-                CommitteeStates.getName(state),
+                state == CommitteeState.OPEN && toleratedFailures < 0 ? "no_quorum" : CommitteeStates.getName(state),
                 quorum.getQuorumOverlap(),
-                quorum.getToleratedFailures());
+                Math.max(0, toleratedFailures));
     }
 
     static long submitRegistration(RegistryClient registry, Committee committee, long nonce, SigningKey issuerKey) {

@@ -3,14 +3,11 @@ package org.signonce.cli.cluster;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.signonce.cluster.CommitteeQuorum;
 import org.signonce.cluster.CommitteeStates;
 import org.signonce.protocol.Committee;
-import org.signonce.protocol.Evidence;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
-import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
 import picocli.CommandLine.Option;
 
@@ -26,9 +23,12 @@ final class CommitteeGuard {
      */
     void requireRemainingCommittee(RegistryClient client, Predicate<Committee> remainsUsable) {
         NetworkPolicy policy = client.fetchPolicy();
-        Registry registry = client.fetchRegistry();
-        List<Committee> open = listCommittees(registry, policy, CommitteeState.OPEN);
-        List<Committee> usable = open.isEmpty() ? listCommittees(registry, policy, CommitteeState.UNDERBONDED) : open;
+        Set<PublicKey> excludedOperators = client.fetchExcludedOperators();
+        List<Committee> committees = client.fetchRegistry().committees().stream()
+                .filter(committee -> canCertify(excludedOperators, committee))
+                .toList();
+        List<Committee> open = listCommittees(committees, policy, CommitteeState.OPEN);
+        List<Committee> usable = open.isEmpty() ? listCommittees(committees, policy, CommitteeState.UNDERBONDED) : open;
         if (!isForced && !usable.isEmpty() && usable.stream().noneMatch(remainsUsable)) {
             throw new IllegalArgumentException(
                     "no active committee meets the policy after this change, so no wallet could create a lock; first"
@@ -36,28 +36,25 @@ final class CommitteeGuard {
         }
     }
 
-    /** Refuses a new committee that could never certify, because the votes of convicted operators do not count. */
-    static void requireQuorum(Registry registry, Committee committee, String remedy) {
-        if (!canCertify(registry, committee)) {
+    /** Refuses a new committee that could never certify, because the votes of {@code excludedOperators} do not count. */
+    static void requireQuorum(Set<PublicKey> excludedOperators, Committee committee, String remedy) {
+        if (!canCertify(excludedOperators, committee)) {
             throw new IllegalArgumentException(
-                    "nothing was changed: the new %s committee would have too few members that are not convicted; %s"
+                    "nothing was changed: the new %s committee would have too few members that are not convicted or revoked; %s"
                             .formatted(CommitteeQuorum.of(committee), remedy));
         }
     }
 
-    private static List<Committee> listCommittees(Registry registry, NetworkPolicy policy, CommitteeState state) {
-        return registry.committees().stream()
+    private static List<Committee> listCommittees(
+            List<Committee> committees, NetworkPolicy policy, CommitteeState state) {
+        return committees.stream()
                 .filter(committee -> CommitteeStates.getState(policy, committee.id()) == state)
-                .filter(committee -> canCertify(registry, committee))
                 .toList();
     }
 
-    private static boolean canCertify(Registry registry, Committee committee) {
-        Set<PublicKey> convicted =
-                registry.convictions().stream().map(Evidence::operator).collect(Collectors.toSet());
-        return committee.operators().stream()
-                        .filter(key -> !convicted.contains(key))
-                        .count()
+    private static boolean canCertify(Set<PublicKey> excludedOperators, Committee committee) {
+        return committee.size()
+                        - committee.findMembers(excludedOperators::contains).size()
                 >= committee.threshold();
     }
 }

@@ -35,8 +35,14 @@ import picocli.CommandLine.Parameters;
 /** {@code signonce operator}. */
 @Command(
         name = "operator",
-        description = "Join and leave a running network as a guarantor.",
-        subcommands = RetireOperatorCommand.class)
+        description = "Join and leave a running network as a guarantor, and revoke a voting key.",
+        subcommands = {
+            OperatorKeyCommands.ListOperators.class,
+            OperatorKeyCommands.CreateIdentity.class,
+            OperatorKeyCommands.RegisterIdentity.class,
+            OperatorKeyCommands.RevokeKey.class,
+            RetireOperatorCommand.class
+        })
 public final class OperatorCommand {
     private static final int MIN_NODE_COUNT = 4;
 

@@ -1,8 +1,11 @@
 package org.signonce.cli.cluster;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.signonce.cli.common.CommandException;
@@ -15,6 +18,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorIdentity;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Registry;
@@ -65,19 +69,39 @@ final class RegistryClient implements AutoCloseable {
 
     /** Returns the policy, and refuses to continue on a network that has not activated it. */
     NetworkPolicy fetchActivePolicy() {
+        return requireRulesVersion(POLICY_RULES_VERSION);
+    }
+
+    /** Returns the policy, and refuses to continue on a network with an earlier version than {@code minVersion}. */
+    NetworkPolicy requireRulesVersion(int minVersion) {
         NetworkPolicy policy = fetchPolicy();
-        if (policy.rulesVersion() < POLICY_RULES_VERSION) {
+        if (policy.rulesVersion() < minVersion) {
             throw new CommandException(
                     ExitCode.REFUSED,
                     "upgrade_required",
                     "this needs ledger rules version %d, got %d; it starts a few batches after every ledger node is upgraded"
-                            .formatted(POLICY_RULES_VERSION, policy.rulesVersion()));
+                            .formatted(minVersion, policy.rulesVersion()));
         }
         return policy;
     }
 
     LockLimit fetchLockLimit() {
         return call(callback -> client.getLockLimit(REGISTRY_PARTITION, callback));
+    }
+
+    List<OperatorIdentity> fetchOperatorIdentities() {
+        return call(client::getOperatorIdentities);
+    }
+
+    List<PublicKey> fetchRevokedKeys() {
+        return OperatorIdentity.listRevokedKeys(fetchOperatorIdentities());
+    }
+
+    /** Returns the operators whose votes do not count for payments: the convicted ones, and those whose key is revoked. */
+    Set<PublicKey> fetchExcludedOperators() {
+        Set<PublicKey> operators = new HashSet<>(fetchRevokedKeys());
+        fetchRegistry().convictions().forEach(evidence -> operators.add(evidence.operator()));
+        return operators;
     }
 
     long fetchSealedHeight() {
@@ -126,9 +150,12 @@ final class RegistryClient implements AutoCloseable {
 
     /** For an operation whose second execution changes nothing. */
     long applyOperation(Operation operation, SigningKey signerKey) {
-        return applyOperation(
-                environment.callOnLoop(() -> client.signOperation(operation, signerKey)),
-                RegistryClient::describeRefusal);
+        return applyOperation(signOperation(operation, signerKey), RegistryClient::describeRefusal);
+    }
+
+    /** Signs with a new nonce. */
+    SignedOperation signOperation(Operation operation, SigningKey signerKey) {
+        return environment.callOnLoop(() -> client.signOperation(operation, signerKey));
     }
 
     /** Submits the operation, waits until its batch is confirmed, and returns that batch's height. */

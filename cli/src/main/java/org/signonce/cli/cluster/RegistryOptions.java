@@ -10,6 +10,7 @@ import org.signonce.cli.common.Output;
 import org.signonce.cli.common.RetryRecord;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.KeyFiles;
+import org.signonce.cluster.OrganizationDirectory;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.directory.NetworkDirectory;
 import picocli.CommandLine.Mixin;
@@ -54,6 +55,15 @@ final class RegistryOptions {
                         && hasOrganization(operatorName)
                 ? loadDeployment().getOrganization(operatorName).readSigningKey()
                 : readIssuerKey();
+    }
+
+    /** Returns the key directory of {@code operatorName}, or null if the cluster directory has none. */
+    @Nullable
+    OrganizationDirectory findOperatorDirectory(String operatorName) throws IOException {
+        return Deployment.exists(cluster.getDirectory())
+                        && loadDeployment().listOperatorNames().contains(operatorName)
+                ? loadDeployment().getOrganization(operatorName)
+                : null;
     }
 
     private boolean hasOrganization(String name) throws IOException {

@@ -64,10 +64,11 @@ final class RetireOperatorCommand implements Callable<Integer> {
         PublicKey successor = successorName == null ? null : RegistryClient.findOperatorKey(names, successorName);
         List<Integer> committeeIds = BondView.fetch(registry, name, operator).unretiredCommitteeIds();
         Registry current = registry.fetchRegistry();
+        Set<PublicKey> excludedOperators = registry.fetchExcludedOperators();
         // Every successor is checked before the first change.
         List<Committee> plans = current.committees().stream()
                 .filter(committee -> committeeIds.contains(committee.id()))
-                .map(committee -> planSuccessor(current, committee, operator, successor))
+                .map(committee -> planSuccessor(excludedOperators, committee, operator, successor))
                 .toList();
         var text = new StringBuilder();
         for (Committee plan : plans) {
@@ -85,7 +86,7 @@ final class RetireOperatorCommand implements Callable<Integer> {
 
     /** Returns the successor's terms under the ID of {@code committee}. */
     private Committee planSuccessor(
-            Registry registry, Committee committee, PublicKey operator, @Nullable PublicKey successor) {
+            Set<PublicKey> excludedOperators, Committee committee, PublicKey operator, @Nullable PublicKey successor) {
         List<PublicKey> members = Stream.concat(committee.operators().stream(), Stream.ofNullable(successor))
                 .filter(member -> !member.equals(operator))
                 .distinct()
@@ -93,9 +94,9 @@ final class RetireOperatorCommand implements Callable<Integer> {
         var plan = new Committee(
                 committee.id(), members, chooseQuorum(committee, members.size()).threshold());
         CommitteeGuard.requireQuorum(
-                registry,
+                excludedOperators,
                 plan,
-                "pass a --successor that is not convicted, or use 'committee register' and 'committee retire'");
+                "pass a --successor that is not convicted or revoked, or use 'committee register' and 'committee retire'");
         return plan;
     }
 

@@ -30,6 +30,7 @@ final class CommitteesCommand extends ApiCommand {
                         committee.path("members"),
                         "name",
                         "convicted",
+                        "revoked",
                         "bond",
                         "pending_claim_amount",
                         "paid_claim_amount"));

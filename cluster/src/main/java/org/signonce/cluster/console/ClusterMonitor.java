@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -223,17 +222,19 @@ final class ClusterMonitor implements AutoCloseable {
 
     private Snapshot createSnapshot(boolean isComplete) {
         Feed currentFeed = feed;
-        Set<String> convicted = new HashSet<>();
+        Map<String, String> exclusionsByName = new HashMap<>();
+        ledger.listRevokedKeys()
+                .forEach(key -> exclusionsByName.put(ledger.getOperatorName(key), HealthRules.KEY_REVOKED));
         Stream.concat(
                         accusedOperatorKeys.stream(),
                         ledger.getRegistry().convictions().stream().map(Evidence::operator))
-                .forEach(key -> convicted.add(ledger.getOperatorName(key)));
+                .forEach(key -> exclusionsByName.put(ledger.getOperatorName(key), HealthRules.CONVICTED));
         List<Snapshot.CommitteeView> committees = ledger.getRegistry().committees().stream()
-                .map(committee -> describeCommittee(committee, convicted))
+                .map(committee -> describeCommittee(committee, exclusionsByName))
                 .toList();
         List<Snapshot.OperatorView> operators = deployment.listOperatorNames().stream()
                 .map(name -> HealthRules.describeOperator(
-                        name, findStatus(name), describeNodes(name), convicted.contains(name)))
+                        name, findStatus(name), describeNodes(name), exclusionsByName.get(name)))
                 .map(operationHistory::addEarlierOperations)
                 .toList();
         List<Snapshot.NodeView> nodes =
@@ -276,7 +277,7 @@ final class ClusterMonitor implements AutoCloseable {
                 ledger.getRecentPayments());
     }
 
-    private Snapshot.CommitteeView describeCommittee(Committee committee, Set<String> convicted) {
+    private Snapshot.CommitteeView describeCommittee(Committee committee, Map<String, String> exclusionsByName) {
         return HealthRules.describeCommittee(
                 committee,
                 ledger.getCommitteeState(committee.id()),
@@ -286,7 +287,7 @@ final class ClusterMonitor implements AutoCloseable {
                                 name,
                                 findStatus(name),
                                 describeNodes(name),
-                                convicted.contains(name),
+                                exclusionsByName.get(name),
                                 HealthRules.getKeyRange(committee)))
                         .toList());
     }

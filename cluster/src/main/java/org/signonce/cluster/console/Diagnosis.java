@@ -86,6 +86,12 @@ final class Diagnosis {
                         "convicted",
                         Health.DEGRADED,
                         "convicted by evidence; its votes no longer count");
+            } else if (operator.state().equals(HealthRules.KEY_REVOKED) && namesInUse.contains(operator.name())) {
+                addProblem(
+                        operator.name(),
+                        "revoked",
+                        Health.DEGRADED,
+                        "its voting key is revoked; its votes no longer count for payments");
             } else if (operator.state().equals(HealthRules.SHARD_CLOSED)) {
                 addProblem(operator.name(), "shard", Health.DEGRADED, "a shard has too few members to sign");
             }

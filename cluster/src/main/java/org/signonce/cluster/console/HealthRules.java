@@ -22,6 +22,7 @@ import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
 /** Derives the health of operators and committees from what their controllers and nodes report. */
 final class HealthRules {
     static final String CONVICTED = "convicted";
+    static final String KEY_REVOKED = "key revoked";
     static final String SHARD_CLOSED = "shard closed";
     static final String NO_ANSWER = "no answer";
     private static final String NOT_MONITORED = "not monitored";
@@ -29,8 +30,8 @@ final class HealthRules {
     private HealthRules() {}
 
     static OperatorView describeOperator(
-            String name, @Nullable OperatorStatus status, List<NodeView> nodes, boolean convicted) {
-        MemberView summary = describeMember(name, status, nodes, convicted, KeyRange.ALL);
+            String name, @Nullable OperatorStatus status, List<NodeView> nodes, @Nullable String exclusion) {
+        MemberView summary = describeMember(name, status, nodes, exclusion, KeyRange.ALL);
         boolean lacksNode =
                 summary.health() == Health.OK && nodes.stream().anyMatch(node -> node.health() == Health.FAILED);
         return new OperatorView(
@@ -50,13 +51,19 @@ final class HealthRules {
     }
 
     /**
-     * An operator signs for {@code range} if it is not convicted and every shard in that range is serving. Without its
+     * An operator signs for {@code range} if its votes count and every shard in that range is serving. Without its
      * controller's {@code status}, the readiness of its {@code nodes} decides.
+     *
+     * @param exclusion {@link #CONVICTED} or {@link #KEY_REVOKED} if its votes do not count
      */
     static MemberView describeMember(
-            String name, @Nullable OperatorStatus status, List<NodeView> nodes, boolean convicted, KeyRange range) {
-        if (convicted) {
-            return new MemberView(name, Health.FAILED, CONVICTED);
+            String name,
+            @Nullable OperatorStatus status,
+            List<NodeView> nodes,
+            @Nullable String exclusion,
+            KeyRange range) {
+        if (exclusion != null) {
+            return new MemberView(name, Health.FAILED, exclusion);
         }
         if (nodes.isEmpty()) {
             return new MemberView(name, Health.UNKNOWN, NOT_MONITORED);

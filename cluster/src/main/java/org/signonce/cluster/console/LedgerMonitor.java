@@ -20,6 +20,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.ExportPage;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.NetworkPolicy.CommitteeState;
+import org.signonce.protocol.api.ledger.OperatorIdentity;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.PaymentEvent;
@@ -51,6 +52,7 @@ final class LedgerMonitor {
     private final LedgerClient client;
     private volatile Registry registry;
     private volatile NetworkPolicy policy;
+    private volatile List<PublicKey> revokedKeys = List.of();
     private volatile List<Snapshot.RecentPayment> recentPayments = List.of();
     private volatile @Nullable Progress progress;
     private final AtomicBoolean isSampleRequested = new AtomicBoolean();
@@ -97,6 +99,7 @@ final class LedgerMonitor {
         if (registryHeight < view.sealedHeight()) {
             registry = this.<Registry>call(client::getRegistry);
             policy = this.<NetworkPolicy>call(client::getPolicy);
+            revokedKeys = OperatorIdentity.listRevokedKeys(call(client::getOperatorIdentities));
             registryHeight = view.sealedHeight();
         }
         if (isSampleRequested.getAndSet(false)) {
@@ -133,6 +136,10 @@ final class LedgerMonitor {
 
     Registry getRegistry() {
         return registry;
+    }
+
+    List<PublicKey> listRevokedKeys() {
+        return revokedKeys;
     }
 
     CommitteeState getCommitteeState(int committeeId) {

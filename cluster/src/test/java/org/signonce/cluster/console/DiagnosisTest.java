@@ -71,7 +71,7 @@ class DiagnosisTest {
     void operatorWhoseControllerHasNotAnsweredYetIsNoAlarm() {
         var node = new Snapshot.NodeView("operator-0-0", Role.GUARANTOR, "operator-0", Health.OK, "ready");
 
-        assertThat(HealthRules.describeOperator("operator-0", null, List.of(node), false)
+        assertThat(HealthRules.describeOperator("operator-0", null, List.of(node), null)
                         .health())
                 .isEqualTo(Health.OK);
     }
@@ -101,7 +101,7 @@ class DiagnosisTest {
         var ready = new Snapshot.NodeView("a", Role.GUARANTOR, "operator-0", Health.OK, "ready");
         var silent = new Snapshot.NodeView("b", Role.GUARANTOR, "operator-0", Health.FAILED, "no answer");
 
-        assertThat(HealthRules.describeOperator("operator-0", null, List.of(ready, ready, silent, silent), false)
+        assertThat(HealthRules.describeOperator("operator-0", null, List.of(ready, ready, silent, silent), null)
                         .health())
                 .isEqualTo(Health.FAILED);
     }
@@ -112,7 +112,7 @@ class DiagnosisTest {
         var history = new OperationHistory();
         history.addEarlierOperations(new Snapshot.OperatorView("a", Health.OK, "signing", List.of(), List.of(split)));
 
-        assertThat(history.addEarlierOperations(HealthRules.describeOperator("a", null, List.of(), false))
+        assertThat(history.addEarlierOperations(HealthRules.describeOperator("a", null, List.of(), null))
                         .operations())
                 .containsExactly(split);
     }

@@ -9,6 +9,7 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
+import org.signonce.protocol.api.ledger.OperatorIdentity;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.crypto.PublicKey;
@@ -20,13 +21,14 @@ record CommitteeHandler(LedgerClient ledger, MerchantLimiter limiter) {
             @Nullable String name,
             PublicKey key,
             boolean convicted,
+            boolean revoked,
             long bond,
             long pendingClaimAmount,
             long paidClaimAmount) {}
 
     /**
      * @param collusionThreshold 2k - n
-     * @param minBondCover the least that the bonds of so many unconvicted members hold beyond their pending claims
+     * @param minBondCover the least that the bonds of so many members, neither convicted nor revoked, hold beyond their pending claims
      */
     private record CommitteeView(
             int id,
@@ -41,12 +43,20 @@ record CommitteeHandler(LedgerClient ledger, MerchantLimiter limiter) {
     Consumer<Exchange> prepareList(ApiRequest request) {
         return limiter.limitAction(request.requireMerchant(), exchange -> {
             Consumer<NetworkPolicy> onPolicy = policy -> ledger.getRegistry(
-                    AccountHandlers.forwardFailure(exchange, registry -> sendCommittees(exchange, policy, registry)));
+                    AccountHandlers.forwardFailure(exchange, registry -> fetchRevokedKeys(exchange, policy, registry)));
             ledger.getPolicy(AccountHandlers.forwardFailure(exchange, onPolicy));
         });
     }
 
-    private void sendCommittees(Exchange exchange, NetworkPolicy policy, Registry registry) {
+    private void fetchRevokedKeys(Exchange exchange, NetworkPolicy policy, Registry registry) {
+        ledger.getOperatorIdentities(AccountHandlers.forwardFailure(
+                exchange,
+                identities ->
+                        sendCommittees(exchange, policy, registry, OperatorIdentity.listRevokedKeys(identities))));
+    }
+
+    private void sendCommittees(
+            Exchange exchange, NetworkPolicy policy, Registry registry, List<PublicKey> revokedKeys) {
         List<PublicKey> operators = registry.committees().stream()
                 .flatMap(committee -> committee.operators().stream())
                 .distinct()
@@ -55,7 +65,8 @@ record CommitteeHandler(LedgerClient ledger, MerchantLimiter limiter) {
             List<CommitteeView> committees = new ArrayList<>();
             for (Committee committee : registry.committees()) {
                 List<MemberView> members = committee.operators().stream()
-                        .map(key -> describeMember(registry, key, bonds.get(operators.indexOf(key))))
+                        .map(key -> describeMember(
+                                registry, key, revokedKeys.contains(key), bonds.get(operators.indexOf(key))))
                         .toList();
                 committees.add(describeCommittee(committee, policy, members));
             }
@@ -63,7 +74,7 @@ record CommitteeHandler(LedgerClient ledger, MerchantLimiter limiter) {
         }));
     }
 
-    private MemberView describeMember(Registry registry, PublicKey key, BondStatus bond) {
+    private MemberView describeMember(Registry registry, PublicKey key, boolean isRevoked, BondStatus bond) {
         String name = ledger.getRouting()
                 .directory()
                 .findOperator(key)
@@ -74,21 +85,34 @@ record CommitteeHandler(LedgerClient ledger, MerchantLimiter limiter) {
                         .findFirst())
                 .orElse(null);
         return new MemberView(
-                name, key, bond.isFrozen(), bond.amount(), bond.pendingClaimAmount(), bond.paidClaimAmount());
+                name,
+                key,
+                bond.isFrozen(),
+                isRevoked,
+                bond.amount(),
+                bond.pendingClaimAmount(),
+                bond.paidClaimAmount());
     }
 
     private static CommitteeView describeCommittee(
             Committee committee, NetworkPolicy policy, List<MemberView> members) {
         int collusionThreshold = 2 * committee.threshold() - committee.size();
-        List<MemberView> voting =
-                members.stream().filter(member -> !member.convicted()).toList();
+        List<MemberView> voting = members.stream()
+                .filter(member -> !member.convicted() && !member.revoked())
+                .toList();
         return new CommitteeView(
                 committee.id(),
-                policy.isOpen(committee.id()) ? "open" : "closed",
+                policy.isOpen(committee.id())
+                                && members.stream()
+                                                .filter(member -> !member.revoked())
+                                                .count()
+                                        >= committee.threshold()
+                        ? "open"
+                        : "closed",
                 committee.threshold(),
                 committee.size(),
                 collusionThreshold,
-                (long) voting.size() - committee.threshold(),
+                Math.max(0, voting.size() - committee.threshold()),
                 voting.stream()
                         .mapToLong(member -> Math.max(0, member.bond() - member.pendingClaimAmount()))
                         .sorted()

@@ -34,6 +34,7 @@ import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
+import org.signonce.protocol.api.ledger.RevocationMethods;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedStatuses;
 import org.signonce.protocol.api.ledger.SpendVerdict;
@@ -161,6 +162,11 @@ public final class QueryService {
                 _ -> new CallResult.Success<>(
                         partition.getView().getRegistry().describe().toNarrowFormat()));
         serve(LedgerMethods.GET_REGISTRY_DETAILS, _ -> new CallResult.Success<>(describeRegistry()));
+        serve(
+                RevocationMethods.GET_OPERATOR_IDENTITIES,
+                _ -> new CallResult.Success<>(
+                        partition.getView().getRegistry().getIdentities().listIdentities()));
+        new RevokedKeyService(environment, partition).register();
         serveAsync(LedgerMethods.GET_MOVEMENTS, this::getMovements);
         serveAsync(LedgerMethods.FIND_PAYMENTS, payments::findPayments);
         serveAsync(LedgerMethods.FIND_MORE_PAYMENTS, payments::findMorePayments);

@@ -226,6 +226,7 @@ final class SubmissionVerifier {
                     Operation.RegisterAcquirer _,
                     Operation.RotateReversalKey _,
                     Operation.RegisterOperator _,
+                    Operation.OperatorKeyChange _,
                     Operation.RegisterCommittee _,
                     Operation.RetireCommittee _ -> false;
         };

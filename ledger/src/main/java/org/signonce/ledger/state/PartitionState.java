@@ -163,6 +163,7 @@ public final class PartitionState {
     public boolean awaitsRules(Operation operation) {
         if (operation instanceof Operation.BankOperation
                 || operation instanceof Operation.SetLockLimit
+                || operation instanceof Operation.OperatorKeyChange
                 || operation instanceof Operation.ReverseSigned
                 || operation instanceof Operation.RegisterTransfer) {
             return !data.batch().isVersion5();
@@ -353,6 +354,7 @@ public final class PartitionState {
             holds.save(writer);
             supply.saveBankState(writer);
             writer.write(data.registry().getLockLimit());
+            data.registry().getIdentities().save(writer);
         }
     }
 
@@ -380,6 +382,7 @@ public final class PartitionState {
             holds.restore(reader);
             supply.restoreBankState(reader);
             data.registry().setLockLimit(LockLimit.readFrom(reader));
+            data.registry().getIdentities().restore(reader);
         }
     }
 

@@ -39,6 +39,7 @@ import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
+import org.signonce.protocol.api.ledger.RevocationMethods;
 import org.signonce.protocol.api.ledger.SettlementFeedMethods;
 import org.signonce.protocol.api.ledger.SettlementFeedQuery;
 import org.signonce.protocol.api.ledger.SpendFeedMethods;
@@ -170,6 +171,8 @@ public final class AccessTable {
                     restrict(OverlapMethods.FIND_OVERLAPS, List.of(WATCHTOWER, AUDITOR)),
                     define(LedgerMethods.GET_REGISTRY, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_REGISTRY_DETAILS, Kind.OPEN, ANYONE),
+                    define(RevocationMethods.GET_REVOKED_KEYS, Kind.OPEN, ANYONE),
+                    define(RevocationMethods.GET_OPERATOR_IDENTITIES, Kind.OPEN, ANYONE),
                     define(LedgerMethods.GET_BOND, Kind.OPEN, ANYONE),
                     define(LedgerMethods.POLL_EVIDENCE, Kind.OPEN, ANYONE),
                     restrict(LedgerMethods.GET_SPENT_RANGES, List.of(LOCK_OPERATOR, AUDITOR)),
@@ -208,6 +211,7 @@ public final class AccessTable {
                     define(AccessMethods.SET_ACCESS_POLICY, Kind.PRIVILEGED, ISSUER),
                     define(RelayMethods.SUBMIT_CERTIFICATES, Kind.PRIVILEGED, ACQUIRER),
                     define(RelayMethods.SUBMIT_ENDORSED_CERTIFICATES, Kind.PRIVILEGED, ACQUIRER),
+                    define(RelayMethods.GET_REVOKED_KEYS, Kind.PRIVILEGED, ACQUIRER),
                     define(RelayMethods.GET_TIME, Kind.PRIVILEGED, ACQUIRER),
                     define(GatewayMethods.SUBMIT_PAYMENTS, Kind.TERMINAL, API_KEY),
                     define(GatewayMethods.GET_PENDING_REASONS, Kind.TERMINAL, BEARER),

@@ -43,6 +43,7 @@ import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OperatorIdentity;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
@@ -56,6 +57,7 @@ import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyPage;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.ReversalStatus;
+import org.signonce.protocol.api.ledger.RevocationMethods;
 import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
@@ -442,6 +444,18 @@ public final class LedgerClient {
 
     public void getRegistryDetails(int partition, Consumer<CallResult<RegistryDetails>> callback) {
         caller.call(partition, LedgerMethods.GET_REGISTRY_DETAILS, Empty.INSTANCE, callback);
+    }
+
+    /** The list is empty before rules version 5, when the ledger may lack the method. */
+    public void getOperatorIdentities(Consumer<CallResult<List<OperatorIdentity>>> callback) {
+        int partition = LedgerRouting.COORDINATOR_PARTITION;
+        getPolicy(partition, CallResult.forwardFailure(callback, policy -> {
+            if (policy.rulesVersion() < Operation.OperatorKeyChange.RULES_VERSION) {
+                callback.accept(new CallResult.Success<>(List.of()));
+            } else {
+                caller.call(partition, RevocationMethods.GET_OPERATOR_IDENTITIES, Empty.INSTANCE, callback);
+            }
+        }));
     }
 
     public void getBond(PublicKey operator, Consumer<CallResult<BondStatus>> callback) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.RelayMethods;
+import org.signonce.protocol.api.ledger.RevocationMethods;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
@@ -34,6 +35,10 @@ public final class LedgerRelay {
                 RelayMethods.SUBMIT_ENDORSED_CERTIFICATES,
                 (_, request, responder) ->
                         forwardRequest(EndorsementMethods.SUBMIT_CERTIFICATES, request, SUBMISSION_TIMEOUT, responder));
+        network.register(
+                RelayMethods.GET_REVOKED_KEYS,
+                (_, request, responder) ->
+                        forwardRequest(RevocationMethods.GET_REVOKED_KEYS, request, PROBE_TIMEOUT, responder));
         network.register(
                 RelayMethods.GET_TIME,
                 (_, request, responder) -> forwardRequest(LedgerMethods.GET_TIME, request, PROBE_TIMEOUT, responder));

@@ -58,6 +58,7 @@ public record LedgerRouting(NetworkDirectory directory) {
                     Operation.RegisterAcquirer _,
                     Operation.RotateReversalKey _,
                     Operation.RegisterOperator _,
+                    Operation.OperatorKeyChange _,
                     Operation.RegisterCommittee _,
                     Operation.RetireCommittee _,
                     Operation.SetMinQuorumOverlap _,

@@ -7,7 +7,7 @@ import org.signonce.protocol.api.guarantor.ReversalProof;
 public sealed interface CollectionPurpose {
     CollectionPurpose ACCEPTANCE = new Acceptance();
 
-    /** To accept payments: convicted operators do not count, and a refusal comes as soon as a quorum is impossible. */
+    /** To accept payments: convicted operators do not count, revoked keys count only for a spend to its owner, and a refusal comes as soon as a quorum is impossible. */
     record Acceptance() implements CollectionPurpose {}
 
     /**

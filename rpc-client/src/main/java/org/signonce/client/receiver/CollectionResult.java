@@ -29,7 +29,7 @@ public sealed interface CollectionResult<T extends CertificateRequest> {
     /**
      * @param code retryable unless the payment is invalid or the answers leave no quorum
      * @param finalRefusalCount how many operators gave a refusal that is not retryable
-     * @param isProven whether k unconvicted operators each named another spend of its coins or a reversal mark. More than n - k of
+     * @param isProven whether k operators, neither convicted nor revoked, each named another spend of its coins or a reversal mark. More than n - k of
      *     them are honest, so the spend is reversed or never has a certificate. Without this, it may have one from an earlier attempt.
      * @param namesOtherSpend whether an operator named another spend of its coins. Any other conflict may be with their release.
      * @param answeredMembers the committee indexes of the operators that voted or gave a refusal that is not retryable

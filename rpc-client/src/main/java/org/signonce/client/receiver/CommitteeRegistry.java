@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
@@ -26,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The committees and convicted operators that a receiver knows: those of genesis, and what the ledger and
+ * The committees, convicted operators and revoked voting keys that a receiver knows: those of genesis, and what the ledger and
  * the watchtowers add. Each of them only grows, so copies merge in any order.
  */
 public final class CommitteeRegistry {
@@ -46,6 +47,8 @@ public final class CommitteeRegistry {
     private final Map<PublicKey, OperatorRecord> joinedOperatorsByKey = new TreeMap<>();
     private final Map<PublicKey, Evidence> evidenceByOperator = new TreeMap<>();
     private final Map<Integer, MemberSet> convictedMembersByCommitteeId = new TreeMap<>();
+    private final Set<PublicKey> revokedKeys = new TreeSet<>();
+    private final Map<Integer, MemberSet> revokedMembersByCommitteeId = new TreeMap<>();
     private final Set<Endpoint> readFeeds = new HashSet<>();
 
     /** Each learns whether the ledger answered a query that was sent after its arrival. */
@@ -53,6 +56,7 @@ public final class CommitteeRegistry {
 
     private boolean isChecking;
     private Runnable changeListener = () -> {};
+    private Runnable revocationListener = () -> {};
     private int partition;
     private boolean isCurrent;
     private boolean hasLedgerAnswered;
@@ -161,6 +165,39 @@ public final class CommitteeRegistry {
     public MemberSet getConvictedMembers(Committee committee) {
         return convictedMembersByCommitteeId.computeIfAbsent(
                 committee.id(), _ -> committee.findMembers(evidenceByOperator::containsKey));
+    }
+
+    /** {@code listener} runs when a further voting key is known to be revoked. */
+    public void setRevocationListener(Runnable listener) {
+        revocationListener = listener;
+    }
+
+    public List<PublicKey> listRevokedKeys() {
+        return List.copyOf(revokedKeys);
+    }
+
+    boolean isRevoked(PublicKey operator) {
+        return revokedKeys.contains(operator);
+    }
+
+    MemberSet getRevokedMembers(Committee committee) {
+        return revokedMembersByCommitteeId.computeIfAbsent(
+                committee.id(), _ -> committee.findMembers(revokedKeys::contains));
+    }
+
+    /** Returns how many members' votes count. Those of revoked keys count only for a spend to its owner. */
+    int countEligibleMembers(Committee committee, boolean isSpendToOwner) {
+        MemberSet revoked = isSpendToOwner ? MemberSet.EMPTY : getRevokedMembers(committee);
+        return committee.size() - getConvictedMembers(committee).union(revoked).size();
+    }
+
+    /** Adds revoked voting keys from a trusted source. */
+    public void addRevokedKeys(List<PublicKey> keys) {
+        if (revokedKeys.addAll(keys)) {
+            revokedMembersByCommitteeId.clear();
+            revocationListener.run();
+            LOGGER.warn("voting keys {} are revoked; their votes no longer count for payments", revokedKeys);
+        }
     }
 
     /** Stops counting an operator's votes if {@code evidence} is valid. */

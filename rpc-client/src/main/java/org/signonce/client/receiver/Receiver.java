@@ -43,6 +43,7 @@ public final class Receiver {
     private final LedgerTimeBound timeBound;
     private final TimeBoundPoller timePoller;
     private final CommitteeRegistry registry;
+    private final RevocationPoller revocationPoller;
     private final GuarantorClient guarantors;
     private final WatchtowerClient watchtowers;
     private final VoteRound.Context roundContext;
@@ -84,6 +85,8 @@ public final class Receiver {
         this.timeBound = new LedgerTimeBound(environment);
         this.timePoller = new TimeBoundPoller(environment, directory, ledger, options.trustedGateways(), timeBound);
         this.registry = new CommitteeRegistry(environment, directory, ledger, this::addOperator);
+        this.revocationPoller =
+                new RevocationPoller(environment, directory, options.trustedGateways(), guarantors, registry);
         Metrics metrics = environment.getMetrics();
         this.roundContext = new VoteRound.Context(
                 environment,
@@ -96,10 +99,11 @@ public final class Receiver {
                 metrics.getCounter("signonce_receiver_hedged_rounds_total", "Batches that outlasted the hedge delay."));
     }
 
-    /** Starts following the ledger's time, registry and announcements, and the watchtowers' convictions. */
+    /** Starts following the ledger's time, registry, revocations and announcements, and the watchtowers' convictions. */
     public void start() {
         timePoller.startPolling();
         registry.startPolling();
+        revocationPoller.startPolling();
         getAnnouncements()
                 .addListener(announcement ->
                         guarantors.prefetch(announcement.operator().key()));
@@ -128,13 +132,23 @@ public final class Receiver {
         return registry;
     }
 
+    /** Returns whether the ledger or a trusted gateway has listed the revoked voting keys since the start. */
+    public boolean hasReadRevocations() {
+        return revocationPoller.hasAnswer();
+    }
+
+    /** Returns whether that list is recent enough for accepting payments. */
+    public boolean hasCurrentRevocations() {
+        return revocationPoller.isCurrent();
+    }
+
     /** Applies {@link #checkMembers} and {@link #checkFloors}. */
     public Validation checkCommittee(Spend spend, int extraVotes) {
         return checkMembers(spend, extraVotes) instanceof Validation.Refused refused ? refused : checkFloors(spend);
     }
 
     /**
-     * Checks that the committee of {@code spend} is known and has enough unconvicted members for {@code extraVotes}. The
+     * Checks that the committee of {@code spend} is known and has enough members whose votes count for {@code extraVotes}. The
      * refusal of an unknown committee is final only after {@link CommitteeRegistry#resolveUnknownCommittee}.
      */
     public Validation checkMembers(Spend spend, int extraVotes) {
@@ -142,19 +156,15 @@ public final class Receiver {
         if (committee == null) {
             return Validation.ofRefusal(registry.isCurrent() ? RefusalCode.UNKNOWN_COMMITTEE : RefusalCode.UNAVAILABLE);
         }
-        int unconvictedCount =
-                committee.size() - registry.getConvictedMembers(committee).size();
-        return Validation.require(
-                committee.threshold() + extraVotes <= unconvictedCount, RefusalCode.INSUFFICIENT_VOTES);
+        int eligibleCount = registry.countEligibleMembers(committee, spend.isToOwner());
+        return Validation.require(committee.threshold() + extraVotes <= eligibleCount, RefusalCode.INSUFFICIENT_VOTES);
     }
 
     /** Returns the committees whose payments to a merchant pass {@link #checkCommittee} without extra votes. */
     public List<Integer> listAcceptedCommitteeIds() {
         return registry.listCommittees().stream()
                 .filter(committee -> committee.getQuorumOverlap() >= minQuorumOverlap
-                        && committee.size()
-                                        - registry.getConvictedMembers(committee)
-                                                .size()
+                        && registry.countEligibleMembers(committee, /* isSpendToOwner= */ false)
                                 >= committee.threshold())
                 .map(Committee::id)
                 .toList();
@@ -175,14 +185,13 @@ public final class Receiver {
     public Validation checkFloors(Spend spend) {
         Committee committee = registry.findCommittee(spend.committeeId());
         return Validation.require(
-                (committee != null && committee.getQuorumOverlap() >= minQuorumOverlap)
-                        || spend.payee().key().equals(spend.owner()),
+                (committee != null && committee.getQuorumOverlap() >= minQuorumOverlap) || spend.isToOwner(),
                 RefusalCode.INSUFFICIENT_VOTES);
     }
 
     /**
      * Returns the rule for this instant: the time bound, the accept margin and {@code backlogAgeMillis} must together
-     * stay below every input's fallback time. Check before collecting votes, and again at the moment of acceptance.
+     * stay below every input's fallback time, and the list of revoked voting keys must be current. Check before collecting votes, and again at the moment of acceptance.
      *
      * @param backlogAgeMillis how long the caller's oldest certificate has waited for the ledger's receipt
      */
@@ -190,6 +199,9 @@ public final class Receiver {
         OptionalLong boundMillis = timeBound.getBoundMillis();
         if (boundMillis.isEmpty()) {
             return _ -> Validation.ofRefusal(RefusalCode.NO_TIME_BOUND);
+        }
+        if (!hasCurrentRevocations()) {
+            return _ -> Validation.ofRefusal(RefusalCode.UNAVAILABLE);
         }
         long horizonMillis = boundMillis.getAsLong() + directory.parameters().acceptMarginMillis() + backlogAgeMillis;
         long wallClockExcessMillis = timeBound.getWallClockExcessMillis();

@@ -2,6 +2,7 @@ package org.signonce.client.receiver;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.RefusalCode;
@@ -9,12 +10,26 @@ import org.signonce.protocol.RefusalCode;
 /**
  * Decides a tally from the answers that it has so far. Only a certificate is decided while the tally has unverified votes.
  *
- * @param excluded the members whose votes do not count
+ * @param convicted the members whose answers never count
+ * @param revoked the members whose votes count only for a spend to its owner, and whose refusals prove nothing
  * @param isCompletion whether the purpose is a {@link CollectionPurpose.Completion}
  */
-record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) {
+record TallyRule(Committee committee, MemberSet convicted, MemberSet revoked, boolean isCompletion) {
+    /** Returns the members whose votes do not count for {@code tally}. */
+    private MemberSet getExcluded(VoteTally tally) {
+        return tally.isToOwner ? convicted : convicted.union(revoked);
+    }
+
+    /** Returns the members that a round omits from its first quorum. The quorum has revoked keys only if a spend to its owner needs them. */
+    MemberSet getFirstExcluded(List<VoteTally> tallies) {
+        MemberSet excluded = convicted.union(revoked);
+        return countOthers(excluded) < committee.threshold() && tallies.stream().anyMatch(tally -> tally.isToOwner)
+                ? convicted
+                : excluded;
+    }
+
     MemberSet getUnasked(VoteTally tally) {
-        return committee.getMembers().subtract(excluded).subtract(tally.getAsked());
+        return committee.getMembers().subtract(getExcluded(tally)).subtract(tally.getAsked());
     }
 
     /**
@@ -57,21 +72,21 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
 
     /** Returns whether the committee has enough members for a quorum without those that {@code tally} awaits. */
     boolean canReplaceAwaited(VoteTally tally) {
-        return countOthers(tally.getAwaited().union(excluded)) >= tally.requiredVotes;
+        return countOthers(tally.getAwaited().union(getExcluded(tally))) >= tally.requiredVotes;
     }
 
     private int countViable(VoteTally tally) {
         return tally.getVoters()
                 .union(tally.getUnverifiedVoters())
                 .union(tally.getAwaited())
-                .subtract(excluded)
+                .subtract(getExcluded(tally))
                 .size();
     }
 
     /** Certifies or refuses an undecided tally if its answers allow it, and returns whether they did. */
     boolean tryDecide(VoteTally tally) {
         int requiredVotes = tally.requiredVotes;
-        if (tally.getVoters().subtract(excluded).size() >= requiredVotes) {
+        if (tally.getVoters().subtract(getExcluded(tally)).size() >= requiredVotes) {
             tally.certify();
         } else if (!tally.getUnverifiedVoters().isEmpty()) {
             return false;
@@ -84,19 +99,20 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
             } else if (isCompletion || contradictors.isEmpty() || !isProof(contradictors.union(tally.getAwaited()))) {
                 tally.refuse(tally.hasConflict ? RefusalCode.CONFLICT : getFinalRefusal(tally), /* isProven= */ false);
             }
-        } else if (countOthers(tally.getFailed().union(excluded)) < requiredVotes && !awaitsAnswers(tally)) {
+        } else if (countOthers(tally.getFailed().union(getExcluded(tally))) < requiredVotes && !awaitsAnswers(tally)) {
             tally.refuse(RefusalCode.QUORUM_UNAVAILABLE, /* isProven= */ false);
         }
         return tally.isDecided();
     }
 
     private boolean isRuledOut(VoteTally tally) {
-        return countOthers(tally.getFinalRefusers().union(excluded)) < tally.requiredVotes && !lacksMarks(tally);
+        return countOthers(tally.getFinalRefusers().union(getExcluded(tally))) < tally.requiredVotes
+                && !lacksMarks(tally);
     }
 
     /** Refusals are unsigned, and up to 2k - n - 1 members may lie, so n - k + 1 of them would prove nothing. */
     private boolean isProof(MemberSet contradictors) {
-        return contradictors.subtract(excluded).size() >= committee.threshold();
+        return contradictors.subtract(convicted).subtract(revoked).size() >= committee.threshold();
     }
 
     /** Among 2k - n members that report a reversal, one is honest. */
@@ -119,7 +135,7 @@ record TallyRule(Committee committee, MemberSet excluded, boolean isCompletion) 
         return committee.size() - members.size();
     }
 
-    /** Returns the most frequent code. Convictions alone can rule a quorum out, without any refusal. */
+    /** Returns the most frequent code. Convictions and revocations alone can rule a quorum out, without any refusal. */
     private static RefusalCode getFinalRefusal(VoteTally tally) {
         return tally.finalRefusals.stream()
                 .max(Comparator.comparingInt(code -> Collections.frequency(tally.finalRefusals, code)))

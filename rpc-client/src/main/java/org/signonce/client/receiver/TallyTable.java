@@ -23,13 +23,18 @@ final class TallyTable<T extends CertificateRequest> {
     TallyTable(List<T> requests, int threshold) {
         this.requests = requests;
         this.talliesByIndex = new VoteTally[requests.size()];
-        Map<Integer, BitSet> indexesByExtraVotes = new TreeMap<>();
+        Map<Integer, BitSet> paymentIndexesByExtraVotes = new TreeMap<>();
+        Map<Integer, BitSet> ownIndexesByExtraVotes = new TreeMap<>();
         for (int index = 0; index < requests.size(); index++) {
-            indexesByExtraVotes
-                    .computeIfAbsent(requests.get(index).getExtraVotes(), _ -> new BitSet())
+            T request = requests.get(index);
+            (request.getPayment().spend().isToOwner() ? ownIndexesByExtraVotes : paymentIndexesByExtraVotes)
+                    .computeIfAbsent(request.getExtraVotes(), _ -> new BitSet())
                     .set(index);
         }
-        indexesByExtraVotes.forEach((extraVotes, indexes) -> addTally(new VoteTally(indexes, threshold + extraVotes)));
+        paymentIndexesByExtraVotes.forEach((extraVotes, indexes) ->
+                addTally(new VoteTally(indexes, threshold + extraVotes, /* isToOwner= */ false)));
+        ownIndexesByExtraVotes.forEach((extraVotes, indexes) ->
+                addTally(new VoteTally(indexes, threshold + extraVotes, /* isToOwner= */ true)));
     }
 
     /** Returns a live view, to which {@link #updateTallies} appends. */

@@ -150,7 +150,7 @@ final class VoteRound<T extends CertificateRequest> {
 
     void start() {
         TallyRule rule = createRule();
-        MemberSet excluded = rule.excluded();
+        MemberSet excluded = rule.getFirstExcluded(table.getTallies());
         if (committee.size() - excluded.size() >= committee.threshold()) {
             int requiredVotes = context.options.askAllGuarantors() ? committee.size() : 0;
             for (VoteTally tally : table.getTallies()) {
@@ -454,8 +454,12 @@ final class VoteRound<T extends CertificateRequest> {
     private TallyRule createRule() {
         return switch (purpose) {
             case CollectionPurpose.Acceptance _ ->
-                new TallyRule(committee, context.registry.getConvictedMembers(committee), false);
-            case CollectionPurpose.Completion _ -> new TallyRule(committee, MemberSet.EMPTY, true);
+                new TallyRule(
+                        committee,
+                        context.registry.getConvictedMembers(committee),
+                        context.registry.getRevokedMembers(committee),
+                        false);
+            case CollectionPurpose.Completion _ -> new TallyRule(committee, MemberSet.EMPTY, MemberSet.EMPTY, true);
         };
     }
 

@@ -18,6 +18,9 @@ final class VoteTally {
 
     final int requiredVotes;
 
+    /** Whether the payments are spends to their owners, for which the votes of revoked keys count. */
+    final boolean isToOwner;
+
     /** The verified votes, in order of arrival. */
     final List<VoteAnswer.Votes> votes;
 
@@ -43,9 +46,10 @@ final class VoteTally {
     /** See {@link CollectionResult.Refused}. */
     record Refusal(RefusalCode code, boolean isProven) {}
 
-    VoteTally(BitSet indexes, int requiredVotes) {
+    VoteTally(BitSet indexes, int requiredVotes, boolean isToOwner) {
         this.indexes = indexes;
         this.requiredVotes = requiredVotes;
+        this.isToOwner = isToOwner;
         this.votes = new ArrayList<>();
         this.finalRefusals = new ArrayList<>();
     }
@@ -53,7 +57,7 @@ final class VoteTally {
     /** Moves the payments at {@code movedIndexes}, a proper subset of this tally's, to a new tally with the same state. */
     VoteTally splitOff(BitSet movedIndexes) {
         indexes.andNot(movedIndexes);
-        VoteTally copy = new VoteTally(movedIndexes, requiredVotes);
+        VoteTally copy = new VoteTally(movedIndexes, requiredVotes, isToOwner);
         copy.votes.addAll(votes);
         copy.finalRefusals.addAll(finalRefusals);
         copy.hasConflict = hasConflict;

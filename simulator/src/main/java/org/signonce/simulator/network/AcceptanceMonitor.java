@@ -12,7 +12,7 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.simulated.Message;
 
-/** Checks that no gateway accepts settled coins, or counts a vote of an operator that it knows to be convicted. */
+/** Checks that no gateway accepts settled coins, or counts a vote of an operator that it knows to be convicted or whose key is revoked. */
 final class AcceptanceMonitor {
     /** The time within which guarantors learn a settled spend, and gateways a conviction. */
     static final Duration PROPAGATION_DEADLINE = Duration.ofSeconds(5);
@@ -23,6 +23,9 @@ final class AcceptanceMonitor {
     private final RefusalMonitor refusals;
     /** By operator, the time by which every gateway had stored its conviction. */
     private final Map<PublicKey, Long> storedConvictionsNanos = new HashMap<>();
+
+    /** By operator, the time from which no gateway may count its votes for a payment to another key. */
+    private final Map<PublicKey, Long> revocationDeadlinesNanos = new HashMap<>();
 
     AcceptanceMonitor(Testbed testbed, VoteMonitor votes, ReceiptMonitor ledger) {
         this.testbed = testbed;
@@ -40,6 +43,11 @@ final class AcceptanceMonitor {
         // A conviction would hide a guarantor that votes for settled coins, so its vote alone is a violation.
         votes.addHonestVoteListener(spend -> checkUnsettled(spend, "an honest operator voted for"));
         refreshStoredConvictions();
+    }
+
+    /** Notes that the ledger has just revoked the voting key {@code operator}. */
+    void recordRevocation(PublicKey operator) {
+        revocationDeadlinesNanos.put(operator, testbed.simulation.getNowNanos() + PROPAGATION_DEADLINE.toNanos());
     }
 
     boolean hasStoredConviction() {
@@ -93,13 +101,21 @@ final class AcceptanceMonitor {
     /** A retry of a payment from before the conviction may still be answered as accepted. */
     private void checkVoters(Spend spend, String gateway) {
         long requestNanos = votes.getFirstRequestNanos(spend);
-        long countedVotes = votes.getVoters(spend).stream()
+        List<PublicKey> unconvictedVoters = votes.getVoters(spend).stream()
                 .filter(voter -> requestNanos < storedConvictionsNanos.getOrDefault(voter, Long.MAX_VALUE))
-                .count();
+                .toList();
         testbed.require(
-                countedVotes >= testbed.scenario.operators().threshold(),
+                unconvictedVoters.size() >= testbed.scenario.operators().threshold(),
                 () -> Rule.STORED_CONVICTIONS.describeViolation(
                         "%s accepted spend %s with %d votes of unconvicted operators",
-                        gateway, spend.id(), countedVotes));
+                        gateway, spend.id(), unconvictedVoters.size()));
+        long unrevokedCount = unconvictedVoters.stream()
+                .filter(voter -> spend.isToOwner()
+                        || requestNanos < revocationDeadlinesNanos.getOrDefault(voter, Long.MAX_VALUE))
+                .count();
+        testbed.require(
+                unrevokedCount >= testbed.scenario.operators().threshold(),
+                () -> Rule.REVOKED_KEYS.describeViolation(
+                        "%s accepted spend %s with %d votes of unrevoked keys", gateway, spend.id(), unrevokedCount));
     }
 }

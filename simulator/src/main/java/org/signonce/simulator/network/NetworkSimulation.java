@@ -143,6 +143,10 @@ public final class NetworkSimulation {
         if (hotel != null) {
             hotel.checkHolds(blockingLedger);
         }
+        testbed.awaitMatch(RECOVERY_TIMEOUT, servers::describeUnreadyNodes);
+        new KeyRevocationCheck(testbed, blockingLedger, acceptances, cheaterWallet, directTerminals.getFirst())
+                .offerPaymentsAfterRevocation();
+        awaitIdleTerminals();
         audit.checkFunds(listAllMerchants(), shoppers, cheaterWallet);
         if (bank != null) {
             bank.checkSupply();

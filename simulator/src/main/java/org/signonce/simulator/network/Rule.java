@@ -46,6 +46,8 @@ enum Rule {
     LIABLE_BONDS,
     /** A gateway does not count the votes of an operator whose conviction it or its group has stored. */
     STORED_CONVICTIONS,
+    /** From 5 s after its revocation, no gateway counts a voting key for a payment to another key. */
+    REVOKED_KEYS,
     /** Coins that no two undecided spends contest return to their owner without a reclaim. */
     NO_STRANDED_COINS;
 

@@ -44,6 +44,8 @@ import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.ReturnMethods;
+import org.signonce.protocol.api.ledger.RevocationMethods;
+import org.signonce.protocol.api.ledger.RevokedKeys;
 import org.signonce.protocol.api.ledger.SettlementFeedMethods;
 import org.signonce.protocol.api.ledger.SettlementFeedPage;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -138,6 +140,13 @@ class RuleMutationTest {
             case CLAIM_RANK -> new Mutant(EQUIVOCATING, RuleMutationTest::hideAcquirerIdentity);
             case LIABLE_BONDS -> new Mutant(TWO_EQUIVOCATING, RuleMutationTest::ignoreFurtherCertificates);
             case STORED_CONVICTIONS -> new Mutant(EQUIVOCATING, RuleMutationTest::hideConvictions);
+            case REVOKED_KEYS ->
+                new Mutant(
+                        HONEST.withQuorum(2, 3),
+                        testbed -> rewriteResponses(
+                                testbed,
+                                RevocationMethods.GET_REVOKED_KEYS,
+                                answer -> new RevokedKeys(List.of(), answer.signature())));
             case NO_STRANDED_COINS -> new Mutant(HONEST.withFaults(FaultKind.KILL), RuleMutationTest::dropWalletSpends);
         };
     }

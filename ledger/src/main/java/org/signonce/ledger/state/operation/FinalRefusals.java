@@ -86,14 +86,17 @@ public final class FinalRefusals {
                 outcome == Outcome.INSUFFICIENT_FUNDS || outcome == Outcome.LIMIT_EXCEEDED
                         ? reversals.listRefusalKeys(refund, signed.nonce())
                         : List.of();
-            case Operation.RegisterReversalKey _, Operation.RevokeReversalKey _, Operation.RotateReversalKey _ ->
-                List.of(signed.id());
+            case Operation.RegisterReversalKey _,
+                    Operation.RevokeReversalKey _,
+                    Operation.RotateReversalKey _,
+                    Operation.RevokeVotingKey _ -> List.of(signed.id());
             case Operation.Issue _,
                     Operation.MinterChange _,
                     Operation.SetLockLimit _,
                     Operation.ReleaseBond _,
                     Operation.RegisterAcquirer _,
                     Operation.RegisterOperator _,
+                    Operation.RegisterOperatorIdentity _,
                     Operation.RegisterCommittee _,
                     Operation.RetireCommittee _,
                     Operation.SetMinBond _,

@@ -130,6 +130,10 @@ public final class OperationRunner {
                 runAsIssuer(signed, () -> releaseBond(signed, bondRelease.operator()));
             case Operation.RegisterOperator registration ->
                 runAsIssuer(signed, () -> registerOperator(signed, registration.operator()));
+            case Operation.RegisterOperatorIdentity registration ->
+                runAsIssuer(signed, () -> registerIdentity(signed, registration));
+            case Operation.RevokeVotingKey(PublicKey operator) ->
+                runOnce(signed, /* recordsRefusal= */ false, () -> revokeVotingKey(signed, operator));
             case Operation.RegisterCommittee registration ->
                 runAsIssuer(signed, () -> registerCommittee(signed, registration.committee()));
             case Operation.SetMinQuorumOverlap(int quorumOverlap) ->
@@ -332,6 +336,25 @@ public final class OperationRunner {
         return registry.isOperator(operator.key()) || registry.isOrganizationTaken(operator.organization())
                 ? Outcome.ALREADY_REGISTERED
                 : updateRegistry(signed);
+    }
+
+    private Outcome registerIdentity(SignedOperation signed, Operation.RegisterOperatorIdentity registration) {
+        if (!registry.isOperator(registration.operator())) {
+            return Outcome.UNKNOWN_OPERATOR;
+        }
+        PublicKey identityKey = registry.getIdentities().findIdentityKey(registration.operator());
+        if (identityKey != null) {
+            return identityKey.equals(registration.identityKey()) ? Outcome.APPLIED : Outcome.ALREADY_REGISTERED;
+        }
+        // Every node of an operator holds its voting key.
+        return registry.isOperator(registration.identityKey()) ? Outcome.INVALID_TERMS : updateRegistry(signed);
+    }
+
+    private Outcome revokeVotingKey(SignedOperation signed, PublicKey operator) {
+        if (!signed.signer().equals(registry.getIdentities().findIdentityKey(operator))) {
+            return Outcome.UNAUTHORIZED;
+        }
+        return registry.getIdentities().isRevoked(operator) ? Outcome.APPLIED : updateRegistry(signed);
     }
 
     private Outcome registerCommittee(SignedOperation signed, Committee committee) {

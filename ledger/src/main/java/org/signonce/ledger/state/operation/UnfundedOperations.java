@@ -60,6 +60,10 @@ public record UnfundedOperations(PartitionData data, PublicKey issuerKey, MoneyS
             // A key's first revocation must never wait, and the registrations bound the number of those.
             case Operation.RevokeReversalKey _ ->
                 !isAlone || acquirers.findByReversalKey(signer) == null || acquirers.isRevoked(signer);
+            case Operation.RevokeVotingKey(PublicKey operator) ->
+                !isAlone
+                        || !signer.equals(data.registry().getIdentities().findIdentityKey(operator))
+                        || data.registry().getIdentities().isRevoked(operator);
             // These are stored only for a lock, a settled payment, an operator or the issuer.
             case Operation.Reclaim _,
                     Operation.CollectReturns _,
@@ -71,6 +75,7 @@ public record UnfundedOperations(PartitionData data, PublicKey issuerKey, MoneyS
                     Operation.SetLockLimit _,
                     Operation.RegisterAcquirer _,
                     Operation.RegisterOperator _,
+                    Operation.RegisterOperatorIdentity _,
                     Operation.RegisterCommittee _,
                     Operation.RetireCommittee _,
                     Operation.SetMinBond _,

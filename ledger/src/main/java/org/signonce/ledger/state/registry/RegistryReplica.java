@@ -34,6 +34,7 @@ public final class RegistryReplica {
     private final Map<PublicKey, OperatorRecord> joinedOperators = new LinkedHashMap<>();
     private final Map<Integer, Long> retirementHeights = new TreeMap<>();
     private final Map<PublicKey, Evidence> convictions = new LinkedHashMap<>();
+    private final OperatorIdentities identities = new OperatorIdentities();
     private final OpenBatch batch;
 
     /** It is in no snapshot and affects no decision. */
@@ -66,10 +67,22 @@ public final class RegistryReplica {
                 .toList();
     }
 
-    /** Lists every committee that is not open as retired, so that wallets of the first release avoid it too. */
+    public OperatorIdentities getIdentities() {
+        return identities;
+    }
+
+    /**
+     * Lists as retired every committee that is not open or has fewer than k unrevoked members, so that wallets of every release
+     * leave it.
+     */
     public Registry describe() {
         return createRegistry(committeesById.values().stream()
-                .filter(committee -> getState(committee) != NetworkPolicy.CommitteeState.OPEN)
+                .filter(committee -> getState(committee) != NetworkPolicy.CommitteeState.OPEN
+                        || committee.size()
+                                        - committee
+                                                .findMembers(identities::isRevoked)
+                                                .size()
+                                < committee.threshold())
                 .map(Committee::id)
                 .toList());
     }
@@ -176,6 +189,7 @@ public final class RegistryReplica {
                 registrationHeights.put(committee.id(), height);
             }
             case Operation.RetireCommittee(int committeeId) -> retirementHeights.putIfAbsent(committeeId, height);
+            case Operation.OperatorKeyChange change -> identities.applyChange(change, height);
             default -> throw new IllegalArgumentException("not a registry operation: " + registration.operation());
         }
     }

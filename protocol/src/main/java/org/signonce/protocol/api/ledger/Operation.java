@@ -55,6 +55,9 @@ public sealed interface Operation extends Encodable {
             case SetMinter.TAG -> new SetMinter(PublicKey.readFrom(reader), reader.readVarint());
             case SetLockLimit.TAG -> new SetLockLimit(LockLimit.readFrom(reader));
             case RevokeMinter.TAG -> new RevokeMinter(PublicKey.readFrom(reader));
+            case RegisterOperatorIdentity.TAG ->
+                new RegisterOperatorIdentity(PublicKey.readFrom(reader), PublicKey.readFrom(reader));
+            case RevokeVotingKey.TAG -> new RevokeVotingKey(PublicKey.readFrom(reader));
             default -> throw new DecodeException("unknown operation tag " + tag);
         };
     }
@@ -352,6 +355,42 @@ public sealed interface Operation extends Encodable {
     /** Admits an operator. The issuer signs. */
     record RegisterOperator(OperatorRecord operator) implements Operation {
         private static final int TAG = 10;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(operator);
+        }
+    }
+
+    /** An operation about an operator's identity key. Partition 0 runs it, from rules version 5. */
+    sealed interface OperatorKeyChange extends Operation {
+        int RULES_VERSION = 5;
+
+        /** Returns the operator's voting key. */
+        PublicKey operator();
+    }
+
+    /** Names, once, the offline key that may revoke the voting key {@code operator}. The issuer signs. */
+    record RegisterOperatorIdentity(PublicKey operator, PublicKey identityKey) implements OperatorKeyChange {
+        private static final int TAG = 36;
+
+        public RegisterOperatorIdentity {
+            Objects.requireNonNull(operator, "operator");
+            Objects.requireNonNull(identityKey, "identityKey");
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(operator).write(identityKey);
+        }
+    }
+
+    /**
+     * Permanently stops gateways from counting the votes of {@code operator} for payments to other keys. The ledger still honors
+     * them, and the bond stays liable. The operator's identity key signs.
+     */
+    record RevokeVotingKey(PublicKey operator) implements OperatorKeyChange {
+        private static final int TAG = 37;
 
         @Override
         public void writeTo(ByteWriter writer) {

@@ -11,7 +11,8 @@ import org.signonce.protocol.codec.Encodable;
  * The committees and operators of the network.
  *
  * @param committees all committees, including the genesis and retired ones
- * @param retiredCommitteeIds the committees of which the ledger creates no locks; {@link NetworkPolicy} says why
+ * @param retiredCommitteeIds the committees of which the ledger creates no locks, where {@link NetworkPolicy} says why, and
+ *     those with fewer than k unrevoked members
  * @param joinedOperators the operators registered after genesis; the network directory lists the others
  * @param convictions one piece of evidence for each convicted operator
  */

@@ -1,12 +1,13 @@
 package org.signonce.protocol.api.ledger;
 
 import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 
 /**
- * The methods with which any node passes a gateway's call on to a ledger partition. The ledger signs both responses, so the
+ * The methods with which any node passes a gateway's call on to a ledger partition. The ledger signs every response, so the
  * relay needs no trust.
  */
 public final class RelayMethods {
@@ -21,6 +22,10 @@ public final class RelayMethods {
     /** Relays {@link EndorsementMethods#SUBMIT_CERTIFICATES}. */
     public static final Method<Request<Endorsement>, Receipt> SUBMIT_ENDORSED_CERTIFICATES =
             define(602, "relay.submit_endorsed_certificates", EndorsementMethods.SUBMIT_CERTIFICATES);
+
+    /** Relays {@link RevocationMethods#GET_REVOKED_KEYS}. */
+    public static final Method<Request<Empty>, RevokedKeys> GET_REVOKED_KEYS =
+            define(620, "relay.get_revoked_keys", RevocationMethods.GET_REVOKED_KEYS);
 
     /** {@code body} is the request for the primary of {@code partition}. */
     public record Request<Q>(int partition, Q body) {}
