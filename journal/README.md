@@ -40,6 +40,7 @@ and mark the entries that it supersedes.
 - [Deferred taps](decisions/deferred-taps.md)
 - [Payment IDs and claims in a group](decisions/duplicate-payment-ids.md). **Superseded in part** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [Reversals from before the marks](decisions/early-reversals.md)
+- [Key files with a passphrase](decisions/encrypted-key-files.md)
 - [Evidence with a node down](decisions/evidence-with-a-node-down.md)
 - [Returning the money of failed taps](decisions/failed-taps.md)
 - [File names and the locale](decisions/file-name-encoding.md)

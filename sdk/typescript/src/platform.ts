@@ -33,12 +33,12 @@ export interface Platform {
    * Stores a wallet's key and creates its store, or fails with the code `EEXIST`. Returns the seed of the key, which is
    * `seed` if that is given. A call after a failed one succeeds.
    */
-  createWallet(location: string, seed: Hex | undefined, openStore: StoreOpener): Promise<Hex>;
+  createWallet(location: string, seed: Hex | undefined, openStore: StoreOpener, passphrase?: string): Promise<Hex>;
   /** Absent where stores are never evicted. Each method returns whether this origin's stores are exempt from eviction. */
   persistence?: { isGranted(): Promise<boolean>; request(): Promise<boolean> };
   /** Absent where stores are never evicted. */
   openEvictionBackup?(name: string): EvictionBackup;
   /** Keeps the values with the highest keys that fit. */
   openOutcomeBackup?(name: string): Omit<EvictionBackup, "delete">;
-  loadSigner(location: string): Promise<Signer>;
+  loadSigner(location: string, passphrase?: string): Promise<Signer>;
 }

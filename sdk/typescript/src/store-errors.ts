@@ -7,3 +7,15 @@ export class CorruptStoreError extends Error {
 export function createStoreError(code: "EEXIST" | "ENOENT" | "EBUSY" | "ENOTPERSISTENT", message: string): Error {
   return Object.assign(new Error(message), { code });
 }
+
+/** An encrypted key file cannot be read. */
+export class PassphraseError extends Error {
+  override readonly name = "PassphraseError";
+
+  constructor(
+    readonly code: "passphrase_required" | "wrong_passphrase",
+    message: string,
+  ) {
+    super(message);
+  }
+}

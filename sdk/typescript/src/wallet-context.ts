@@ -34,6 +34,8 @@ export type WalletOptions = LedgerOptions &
   GatewayOptions & {
     /** A key that the application keeps, for `create` and every later `open`. By default the wallet stores its own. */
     signer?: Signer;
+    /** In Node.js, `create` and `restore` store the key only encrypted with it, and `open` needs it. At least 12 characters. */
+    passphrase?: string;
     /** How long a terminal has to submit a payment before the wallet takes its coins back. Default: 7,000. */
     releaseDelayMillis?: number;
     /** The longest time for which the wallet keeps coins for an offline terminal. 0 refuses every offline invoice. Default: 24 hours. */

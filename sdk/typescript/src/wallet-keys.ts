@@ -61,8 +61,13 @@ async function validateSigner(networkId: Hex, signer: Signer): Promise<void> {
   );
 }
 
-export async function openStorage(networkId: Hex, location: string, externalSigner?: Signer): Promise<OpenedStorage> {
-  const signer = externalSigner ?? (await platform.loadSigner(location));
+export async function openStorage(
+  networkId: Hex,
+  location: string,
+  externalSigner?: Signer,
+  passphrase?: string,
+): Promise<OpenedStorage> {
+  const signer = externalSigner ?? (await platform.loadSigner(location, passphrase));
   return { signer, store: await createStoreOpener(networkId, location)(signer.publicKey, false) };
 }
 
@@ -70,7 +75,12 @@ export async function openStorage(networkId: Hex, location: string, externalSign
  * Generates a key unless `key` is a seed or a signer. A signer's key is not stored. A generated key has no other copy, so it
  * requires persistent storage.
  */
-export async function createStorage(networkId: Hex, location: string, key?: Hex | Signer): Promise<OpenedStorage> {
+export async function createStorage(
+  networkId: Hex,
+  location: string,
+  key?: Hex | Signer,
+  passphrase?: string,
+): Promise<OpenedStorage> {
   const openStore = createStoreOpener(networkId, location);
   if (typeof key === "object") {
     await validateSigner(networkId, key);
@@ -81,6 +91,6 @@ export async function createStorage(networkId: Hex, location: string, key?: Hex 
       "no key was generated. Show the user a code of generateRecoveryCode(), have it confirmed, and pass it to Wallet.restore, or get persistent storage",
     );
   }
-  const seed = await platform.createWallet(location, key, openStore);
-  return { ...(await openStorage(networkId, location)), seed };
+  const seed = await platform.createWallet(location, key, openStore, passphrase);
+  return { ...(await openStorage(networkId, location, undefined, passphrase)), seed };
 }

@@ -68,7 +68,7 @@ export class Wallet {
   static async create(network: Network, location: string, options: WalletOptions = {}): Promise<Wallet> {
     return Wallet.#load(
       network,
-      await createStorage(network.networkId, location, options.signer),
+      await createStorage(network.networkId, location, options.signer, options.passphrase),
       options,
       options.signer === undefined,
     );
@@ -83,13 +83,17 @@ export class Wallet {
   ): Promise<Wallet> {
     return Wallet.#load(
       network,
-      await createStorage(network.networkId, location, parseRecoveryCode(recoveryCode)),
+      await createStorage(network.networkId, location, parseRecoveryCode(recoveryCode), options.passphrase),
       options,
     );
   }
 
   static async open(network: Network, location: string, options: WalletOptions = {}): Promise<Wallet> {
-    return Wallet.#load(network, await openStorage(network.networkId, location, options.signer), options);
+    return Wallet.#load(
+      network,
+      await openStorage(network.networkId, location, options.signer, options.passphrase),
+      options,
+    );
   }
 
   static async #load(

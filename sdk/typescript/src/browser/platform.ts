@@ -1,3 +1,4 @@
+import { requireValid } from "../codec.js";
 import { generateHex } from "../crypto.js";
 import type { Platform } from "../platform.js";
 import { WebCryptoSigner } from "../signer.js";
@@ -42,7 +43,11 @@ export const platform: Platform = {
   openOutcomeBackup: (name) => new LocalBackup(`outcomes/${name}`, MAX_OUTCOME_BACKUP_LENGTH, true),
 
   /** The key is stored last, so a store without one that holds only its identity and commit count is the rest of a failed call. */
-  async createWallet(name, givenSeed, openStore) {
+  async createWallet(name, givenSeed, openStore, passphrase) {
+    requireValid(
+      passphrase === undefined,
+      "passphrase is not supported in a browser, which stores a key that cannot be exported",
+    );
     const seed = givenSeed ?? generateHex(32);
     const { publicKey, privateKey } = await WebCryptoSigner.importSeed(seed);
     const unlock = await acquireLock(`${name}/creation`);

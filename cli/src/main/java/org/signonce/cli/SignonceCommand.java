@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import org.signonce.cli.bank.BankCommand;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.signonce.cli.cluster.AccessCommand;
 import org.signonce.cli.cluster.AccountCommand;
 import org.signonce.cli.cluster.AcquirerCommand;
@@ -23,6 +25,7 @@ import org.signonce.cli.cluster.ShardCommand;
 import org.signonce.cli.common.CommandExecution;
 import org.signonce.cli.common.ErrorReporter;
 import org.signonce.cli.common.ExitCode;
+import org.signonce.cli.common.PassphraseInput;
 import org.signonce.cli.demo.DemoCommand;
 import org.signonce.cli.evidence.EvidenceCommand;
 import org.signonce.cli.gate.GateCommand;
@@ -30,6 +33,7 @@ import org.signonce.cli.merchant.MerchantCommand;
 import org.signonce.cli.wallet.WalletCommand;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.FileNames;
+import org.signonce.runtime.config.KeyReader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -87,6 +91,15 @@ public final class SignonceCommand {
             description = "Print this help.")
     boolean helpRequested;
 
+    @Option(
+            names = PassphraseInput.OPTION_NAME,
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description =
+                    "Its first line is the passphrase of an encrypted key. Default: SIGNONCE_PASSPHRASE_FILE, SIGNONCE_PASSPHRASE, or a prompt.")
+    @Nullable
+    List<Path> passphraseFiles;
+
     /** Returns the parser with the shared error handling. Tests set its output writers and call {@code execute}. */
     public static CommandLine createCommandLine(Object... extraSubcommands) {
         var errorReporter = new ErrorReporter();
@@ -119,8 +132,9 @@ public final class SignonceCommand {
         CommandLine commandLine = parseResult.commandSpec().commandLine();
         try (var run = new CommandExecution()) {
             FileNames.requireDecodedWorkingDirectory();
-            int exitCode =
-                    run.executeCommand(() -> new CommandLine.RunLast().execute(parseResult), commandLine.getErr());
+            var keyReader = new KeyReader(PassphraseInput.ofCommand(parseResult.commandSpec()));
+            int exitCode = keyReader.callAsCurrent(() ->
+                    run.executeCommand(() -> new CommandLine.RunLast().execute(parseResult), commandLine.getErr()));
             if (ownsProcess && run.hasCompletedOperation()) {
                 exitAfterDeletion(run);
             }

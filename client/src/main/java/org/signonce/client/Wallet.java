@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.HistoryEntry;
 import org.signonce.client.wallet.Payout;
@@ -25,6 +26,9 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.deferred.OfflinePayment;
 import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.config.KeyEncryption;
+import org.signonce.runtime.config.KeyReader;
+import org.signonce.runtime.config.PassphraseException;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallFailedException;
@@ -42,7 +46,7 @@ import org.signonce.runtime.rpc.CallFailedException;
  * }
  */
 public final class Wallet implements AutoCloseable {
-    /** The file with the hex seed of the owner's key. It is all that a restore needs. */
+    /** The file with the owner's key, as a hex seed or encrypted. It is all that a restore needs. */
     public static final String KEY_FILE_NAME = "owner.key";
 
     private final BlockingLoop loop;
@@ -65,6 +69,17 @@ public final class Wallet implements AutoCloseable {
                 /* isKeyNew= */ true);
     }
 
+    /** Like {@link #create(NetworkDirectory, Path)}. The key is only ever stored encrypted with {@code passphrase}. */
+    public static Wallet createEncrypted(NetworkDirectory network, Path directory, String passphrase) {
+        return create(
+                network,
+                directory,
+                SigningKey.generate(new SecureRandom()),
+                WalletConfig.DEFAULT,
+                /* isKeyNew= */ true,
+                text -> KeyEncryption.encryptText(text, passphrase));
+    }
+
     /** Creates a wallet for {@code key}. If the key has locks or transfers, the first {@link #refresh} restores them. */
     public static Wallet create(NetworkDirectory network, Path directory, SigningKey key, WalletConfig config) {
         return create(network, directory, key, config, /* isKeyNew= */ false);
@@ -77,6 +92,22 @@ public final class Wallet implements AutoCloseable {
      */
     public static Wallet create(
             NetworkDirectory network, Path directory, SigningKey key, WalletConfig config, boolean isKeyNew) {
+        return create(network, directory, key, config, isKeyNew, UnaryOperator.identity());
+    }
+
+    /**
+     * Like {@link #create(NetworkDirectory, Path, SigningKey, WalletConfig, boolean)}.
+     *
+     * @param keyEncryptor turns the plain text of the key file into the stored one, as {@link KeyEncryption#encryptText} does
+     */
+    public static Wallet create(
+            NetworkDirectory network,
+            Path directory,
+            SigningKey key,
+            WalletConfig config,
+            boolean isKeyNew,
+            UnaryOperator<String> keyEncryptor) {
+        String keyText = keyEncryptor.apply(HexFormat.of().formatHex(key.exportSeed()) + "\n");
         BlockingLoop loop = new BlockingLoop(ProductionEnvironment.builder("wallet", network)
                 .createDataDirectory(directory)
                 .build());
@@ -84,8 +115,7 @@ public final class Wallet implements AutoCloseable {
             if (Files.exists(directory.resolve(KEY_FILE_NAME))) {
                 throw new IllegalArgumentException("directory " + directory + " already holds a wallet");
             }
-            AtomicFiles.writePrivate(
-                    directory.resolve(KEY_FILE_NAME), HexFormat.of().formatHex(key.exportSeed()) + "\n");
+            AtomicFiles.writePrivate(directory.resolve(KEY_FILE_NAME), keyText);
             try {
                 return start(loop, network, key, config, isKeyNew);
             } catch (RuntimeException exception) {
@@ -106,16 +136,21 @@ public final class Wallet implements AutoCloseable {
 
     /** Opens a wallet. A directory with only the key file is restored by the first {@link #refresh}. */
     public static Wallet open(NetworkDirectory network, Path directory, WalletConfig config) {
-        SigningKey key = readKey(directory.resolve(KEY_FILE_NAME));
+        return open(network, directory, config, KeyReader.getCurrent());
+    }
+
+    /** Opens a wallet whose key may be encrypted. A missing or wrong passphrase causes a {@link PassphraseException}. */
+    public static Wallet open(NetworkDirectory network, Path directory, WalletConfig config, KeyReader keyReader) {
+        SigningKey key = keyReader.readSigningKey(directory.resolve(KEY_FILE_NAME));
         BlockingLoop loop = new BlockingLoop(ProductionEnvironment.builder("wallet", network)
                 .openDataDirectory(directory)
                 .build());
         return loop.initialize(() -> start(loop, network, key, config, /* isKeyNew= */ false));
     }
 
-    /** Reads a key file that only its owner may read. */
+    /** Reads a key file that only its owner may read, with the {@linkplain KeyReader#getCurrent current reader}. */
     public static SigningKey readKey(Path keyFile) {
-        return SigningKey.fromHex(AtomicFiles.readPrivate(keyFile).strip());
+        return KeyReader.getCurrent().readSigningKey(keyFile);
     }
 
     private static Wallet start(

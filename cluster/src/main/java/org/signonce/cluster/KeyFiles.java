@@ -11,8 +11,9 @@ import java.util.regex.Pattern;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.config.KeyReader;
 
-/** Files that hold one 32-byte secret in hexadecimal, readable only by their owner. */
+/** Files that hold one 32-byte secret in hexadecimal or {@linkplain KeyReader encrypted}, readable only by their owner. */
 public final class KeyFiles {
     public static final String SIGNING_KEY = "signing.key";
     public static final String ISSUER_KEY = "issuer.key";
@@ -30,7 +31,7 @@ public final class KeyFiles {
 
     /** Creates {@code file}, and refuses to replace one. */
     public static byte[] generateSecret(Path file) {
-        if (!createSecret(file)) {
+        if (!AtomicFiles.createPrivate(file, generateSecretText())) {
             throw new ConfigException("%s exists, and keys are never overwritten".formatted(file), null);
         }
         return readSecret(file);
@@ -41,16 +42,17 @@ public final class KeyFiles {
     }
 
     public static byte[] readSecret(Path file) {
-        String text = AtomicFiles.readPrivate(file).strip();
-        if (!text.matches("[0-9a-fA-F]{" + 2 * SECRET_BYTES + "}")) {
-            throw new ConfigException("%s must hold %d hexadecimal digits".formatted(file, 2 * SECRET_BYTES), null);
-        }
-        return HexFormat.of().parseHex(text);
+        return KeyReader.getCurrent().readSecret(file);
     }
 
     public static SigningKey readOrGenerateSigningKey(Path file) {
+        return readOrGenerateSigningKey(file, file);
+    }
+
+    /** A generated key gets the passphrase of {@code templateFile} if that is encrypted. */
+    public static SigningKey readOrGenerateSigningKey(Path file, Path templateFile) {
         if (!Files.exists(file)) {
-            createSecret(file);
+            AtomicFiles.createPrivate(file, KeyReader.getCurrent().encryptLikeFile(generateSecretText(), templateFile));
         }
         return readSigningKey(file);
     }
@@ -75,9 +77,9 @@ public final class KeyFiles {
         }
     }
 
-    private static boolean createSecret(Path file) {
+    private static String generateSecretText() {
         byte[] secret = new byte[SECRET_BYTES];
         RANDOM.nextBytes(secret);
-        return AtomicFiles.createPrivate(file, HexFormat.of().formatHex(secret) + "\n");
+        return HexFormat.of().formatHex(secret) + "\n";
     }
 }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.config.KeyReader;
 import org.signonce.runtime.tls.CertificateAuthority;
 import org.signonce.runtime.tls.TlsIdentity;
 
@@ -75,7 +76,7 @@ public record OrganizationDirectory(Path path) {
     public CertificateAuthority readOrGenerateNextAuthority(String organization) {
         return findNextAuthority().orElseGet(() -> {
             CertificateAuthority next = CertificateAuthority.generate(organization);
-            next.write(path.resolve(NEXT_AUTHORITY_FILE));
+            next.write(path.resolve(NEXT_AUTHORITY_FILE), path.resolve(AUTHORITY_FILE));
             return next;
         });
     }
@@ -142,8 +143,10 @@ public record OrganizationDirectory(Path path) {
         Json.write(nodeDirectory.resolve(CONFIG_FILE), config);
     }
 
+    /** A node starts unattended, so its copy is never encrypted. */
     private Path copySecret(String fileName, Path nodeDirectory) {
-        AtomicFiles.writePrivate(nodeDirectory.resolve(fileName), AtomicFiles.readPrivate(path.resolve(fileName)));
+        AtomicFiles.writePrivate(
+                nodeDirectory.resolve(fileName), KeyReader.getCurrent().readText(path.resolve(fileName)));
         return Path.of(fileName);
     }
 }

@@ -28,6 +28,7 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.config.KeyReader;
 import org.signonce.runtime.directory.NetworkDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -140,7 +141,8 @@ public final class AcquirerCommand {
                 throw new IllegalArgumentException("--identity-key must be the identity key, got a reversal key");
             }
             requireReplaceable(ledger, keyFile, acquirer);
-            PublicKey newKey = KeyFiles.readOrGenerateSigningKey(nextKeyFile).getPublicKey();
+            PublicKey newKey =
+                    KeyFiles.readOrGenerateSigningKey(nextKeyFile, keyFile).getPublicKey();
             Decision decision = ledger.submit(
                     ledger.sign(new Operation.RotateReversalKey(acquirer.reversalKey(), newKey), identityKey));
             if (decision.outcome().isRefusal()) {
@@ -152,15 +154,17 @@ public final class AcquirerCommand {
                     height,
                     SEAL_TIMEOUT_MARGIN.plusMillis(2 * network.parameters().batchIntervalMillis()));
 
-            String secret = AtomicFiles.readPrivate(nextKeyFile);
-            AtomicFiles.writePrivate(keyFile, secret);
+            String secret = KeyReader.getCurrent().readText(nextKeyFile);
+            String keyText = KeyReader.getCurrent().encryptLikeFile(secret, keyFile);
+            AtomicFiles.writePrivate(keyFile, keyText);
             options.listGatewayKeyFiles().forEach(copy -> AtomicFiles.writePrivate(copy, secret));
             options.output.printResult(
                     Map.of("reversal_key", newKey, "height", height, "file", keyFile, "resumed", isResumed),
-                    "The reversal key is now %s. Copy %s to each gateway that runs on another machine.%s"
+                    "The reversal key is now %s. Copy %s to each gateway that runs on another machine%s.%s"
                             .formatted(
                                     newKey.toChecksummedHex(),
                                     keyFile,
+                                    keyText.equals(secret) ? "" : ", and run 'signonce keys decrypt' on it there",
                                     isResumed ? "\nThis completed an earlier rotation." : ""));
             CommandExecution.completeOperation(nextKeyFile);
         }

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeoutException;
 import org.signonce.client.api.ApiCallException;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.config.PassphraseException;
 import org.signonce.runtime.production.ListenException;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.storage.DirectoryLockedException;
@@ -79,6 +80,9 @@ public final class ErrorReporter
                 new CommandException(ExitCode.USAGE, "file_not_found", "file not found: " + missing.getMessage());
             case FileAlreadyExistsException existing ->
                 new CommandException(ExitCode.USAGE, "file_exists", "already exists: " + existing.getMessage());
+            case PassphraseException passphrase ->
+                createFailure(
+                        ExitCode.USAGE, passphrase.isMissing() ? "passphrase_required" : "wrong_passphrase", exception);
             case IllegalArgumentException _, ConfigException _ ->
                 createFailure(ExitCode.USAGE, "invalid_argument", exception);
             case CallFailedException call ->

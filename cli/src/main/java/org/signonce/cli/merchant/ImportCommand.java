@@ -24,6 +24,7 @@ import org.signonce.client.api.RegistryEntry;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.config.KeyReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -73,11 +74,12 @@ public final class ImportCommand extends AcquirerApiCommand {
             List<RegistryEntry> existing = acquirer.listMerchants();
             List<ImportPlan.MerchantRows> plan =
                     ImportPlan.create(content, existing, keyDirectory != null).merchants();
+            KeyReader keyReader = KeyReader.getCurrent();
             AcquirerInfo info = acquirer.getInfo();
             List<RegistryEntry> merchants = acquirer.changeMerchants(
                     requestId + "/merchants",
                     plan.parallelStream()
-                            .map(rows -> rows.completeChange(startChange(info, rows)))
+                            .map(rows -> rows.completeChange(keyReader.callAsCurrent(() -> startChange(info, rows))))
                             .toList());
             List<RegistryEntry> terminals = acquirer.changeTerminals(
                     requestId + "/terminals",

@@ -5,19 +5,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
+import org.signonce.cli.common.PassphraseInput;
 import org.signonce.cli.common.SelfCheckingKeys;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
+import org.signonce.runtime.config.KeyEncryption;
+import org.signonce.runtime.config.KeyReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code wallet} command and its smaller subcommands. */
 @Command(
@@ -41,6 +47,25 @@ import picocli.CommandLine.Option;
             SweepCommand.class,
         })
 public final class WalletCommand {
+    /** The option of the commands that write a key file. */
+    @SuppressWarnings("NullAway.Init") // picocli injects the specification.
+    static final class EncryptionOption {
+        @Spec(Spec.Target.MIXEE)
+        private CommandSpec command;
+
+        @Option(names = "--encrypt", description = "Store the key only encrypted with a passphrase.")
+        private boolean isRequested;
+
+        /** Reads the passphrase now, so that a missing one leaves no files. */
+        UnaryOperator<String> createEncryptor() {
+            if (!isRequested) {
+                return UnaryOperator.identity();
+            }
+            String passphrase = PassphraseInput.ofCommand(command).readNewPassphrase();
+            return text -> KeyEncryption.encryptText(text, passphrase);
+        }
+    }
+
     @Command(name = "create", description = "Create a wallet with a new key.")
     static final class Create extends WalletSubcommand {
         private record Created(PublicKey publicKey, String checksummedKey, String keyFile) {}
@@ -48,9 +73,13 @@ public final class WalletCommand {
         @Mixin
         private final NetworkOptions network = new NetworkOptions();
 
+        @Mixin
+        private final EncryptionOption encryption = new EncryptionOption();
+
         @Override
         void execute() throws IOException {
-            try (Wallet wallet = createWallet(network, SelfCheckingKeys.generateKey(), /* isKeyNew= */ true)) {
+            try (Wallet wallet = createWallet(
+                    network, SelfCheckingKeys.generateKey(), /* isKeyNew= */ true, encryption.createEncryptor())) {
                 var created = new Created(
                         wallet.getPublicKey(),
                         wallet.getPublicKey().toChecksummedHex(),
@@ -69,8 +98,15 @@ public final class WalletCommand {
         @Mixin
         private final NetworkOptions network = new NetworkOptions();
 
-        @Option(names = "--key-file", required = true, paramLabel = "FILE", description = "A copy of owner.key.")
+        @Option(
+                names = "--key-file",
+                required = true,
+                paramLabel = "FILE",
+                description = "A copy of owner.key. If it is encrypted, the wallet keeps its passphrase.")
         private Path keyFile;
+
+        @Mixin
+        private final EncryptionOption encryption = new EncryptionOption();
 
         @Override
         void execute() throws IOException {
@@ -78,9 +114,16 @@ public final class WalletCommand {
             boolean isRepeated = Files.exists(getKeyFile())
                     && Wallet.readKey(getKeyFile()).getPublicKey().equals(key.getPublicKey())
                     && readNetwork().parameters().equals(network.readNetwork().parameters());
-            try (Wallet wallet = isRepeated ? openWallet() : createWallet(network, key, /* isKeyNew= */ false)) {
+            try (Wallet wallet =
+                    isRepeated ? openWallet() : createWallet(network, key, /* isKeyNew= */ false, createEncryptor())) {
                 printBalance(wallet.refresh());
             }
+        }
+
+        private UnaryOperator<String> createEncryptor() {
+            return KeyEncryption.isEncrypted(AtomicFiles.readPrivate(keyFile))
+                    ? text -> KeyReader.getCurrent().encryptLikeFile(text, keyFile)
+                    : encryption.createEncryptor();
         }
     }
 

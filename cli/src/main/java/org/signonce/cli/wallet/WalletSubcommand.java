@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.NetworkOptions;
@@ -71,7 +72,9 @@ abstract class WalletSubcommand implements Callable<Integer> {
     }
 
     /** Writes the key last, so that the command can be repeated after a failed write. */
-    Wallet createWallet(NetworkOptions networkOptions, SigningKey key, boolean isKeyNew) throws IOException {
+    Wallet createWallet(
+            NetworkOptions networkOptions, SigningKey key, boolean isKeyNew, UnaryOperator<String> keyEncryptor)
+            throws IOException {
         NetworkDirectory network = networkOptions.readNetwork();
         if (!Files.exists(getKeyFile())) {
             Json.write(directory.resolve(NETWORK_FILE), network);
@@ -80,7 +83,7 @@ abstract class WalletSubcommand implements Callable<Integer> {
                 AtomicFiles.writePublic(directory.resolve(CLUSTER_LINK_FILE), clusterDirectory + "\n");
             }
         }
-        return Wallet.create(network, directory, key, CONFIG, isKeyNew);
+        return Wallet.create(network, directory, key, CONFIG, isKeyNew, keyEncryptor);
     }
 
     Path getKeyFile() {

@@ -31,6 +31,7 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.config.KeyReader;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.directory.NetworkDirectory.GatewayGroup;
 import org.signonce.runtime.directory.NetworkDirectory.LedgerPartition;
@@ -222,14 +223,17 @@ public final class DeploymentGenerator {
     }
 
     private static void applyInParallel(List<NodeSpec> nodes, NodeAction action) throws IOException {
+        KeyReader keyReader = KeyReader.getCurrent();
         try {
-            nodes.parallelStream().forEach(node -> {
-                try {
-                    action.apply(node);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            });
+            nodes.parallelStream()
+                    .forEach(node -> keyReader.callAsCurrent(() -> {
+                        try {
+                            action.apply(node);
+                            return node;
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    }));
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }

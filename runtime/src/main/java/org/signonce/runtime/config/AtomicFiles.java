@@ -85,7 +85,7 @@ public final class AtomicFiles {
         }
     }
 
-    private static ConfigException createReadException(Path path, IOException exception) {
+    static ConfigException createReadException(Path path, IOException exception) {
         String reason = switch (exception) {
             case NoSuchFileException _ -> "file not found";
             case AccessDeniedException _ -> "permission denied";

@@ -67,6 +67,11 @@ public final class CertificateAuthority {
         root.write(path);
     }
 
+    /** Like {@link #write(Path)}, with the passphrase of {@code templateFile} if that is encrypted. */
+    public void write(Path path, Path templateFile) {
+        root.write(path, templateFile);
+    }
+
     /** Returns the public certificate, for the network directory. */
     public String getCertificatePem() {
         return Pem.formatCertificate(root.certificate());

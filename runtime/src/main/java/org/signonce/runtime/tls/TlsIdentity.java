@@ -9,12 +9,13 @@ import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.ConfigException;
+import org.signonce.runtime.config.KeyReader;
 
 /** A certificate and its private key. The subject's O attribute is the organization and CN is the name. */
 public record TlsIdentity(X509Certificate certificate, PrivateKey privateKey) {
     /** Reads a file that {@link #write} created, and refuses one that other users can read. */
     public static TlsIdentity read(Path path) {
-        return parseFile(path, AtomicFiles.readPrivate(path));
+        return parseFile(path, KeyReader.getCurrent().readText(path));
     }
 
     /** Like {@link #read}, for the {@code text} that was read from {@code path}. */
@@ -62,9 +63,14 @@ public record TlsIdentity(X509Certificate certificate, PrivateKey privateKey) {
         }
     }
 
-    /** Writes the certificate and key as one PEM file that only its owner can read. */
+    /** Writes the certificate and key as one PEM file that only its owner can read. An encrypted file keeps its passphrase. */
     public void write(Path path) {
-        AtomicFiles.writePrivate(path, formatPem());
+        write(path, path);
+    }
+
+    /** Like {@link #write(Path)}, with the passphrase of {@code templateFile} if that is encrypted. */
+    void write(Path path, Path templateFile) {
+        AtomicFiles.writePrivate(path, KeyReader.getCurrent().encryptLikeFile(formatPem(), templateFile));
     }
 
     /** Returns the certificate and the private key. */
