@@ -146,6 +146,7 @@ and mark the entries that it supersedes.
 - [Commands lost keys](bugs/bug-commands-lose-keys.md)
 - [The console showed health while payments failed, and mixed two networks](bugs/bug-console-verdicts.md)
 - [IDs collided or changed in commands and HTTP](bugs/bug-ids-change-in-commands-and-http.md)
+- [A slowing gateway used up the hedge budget](bugs/hedge-budget-of-a-slowing-gateway.md)
 - [Merchant commands hung at a silent gateway](bugs/bug-merchant-commands-hang.md)
 - [A payout skipped rows of its file](bugs/bug-payout-file-skips-rows.md)
 - [A repeated command took effect twice, or reported what it did not do](bugs/bug-repeated-commands.md)

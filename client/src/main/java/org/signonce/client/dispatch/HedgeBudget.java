@@ -30,6 +30,14 @@ final class HedgeBudget {
         wastedCount += hasWastedHedge ? 1 : 0;
     }
 
+    /** Takes a wasted hedge back if it took at most half as long as the first attempt, which shows one slow gateway and no slow network. */
+    void recordWastedHedgeLatency(long hedgeLatencyMillis, long firstLatencyMillis) {
+        if (2 * hedgeLatencyMillis <= firstLatencyMillis) {
+            decayCounts();
+            wastedCount = Math.max(0, wastedCount - 1);
+        }
+    }
+
     boolean allowsHedge() {
         decayCounts();
         return wastedCount < MIN_WASTED_COUNT + WASTED_SHARE * paymentCount;

@@ -63,6 +63,9 @@ public final class PaymentDispatcher {
         private boolean isAccepted;
         private boolean isCancelled;
 
+        /** The first attempt's latency if it has ended while a hedge was open, and otherwise 0. */
+        private long hedgedLatencyMillis;
+
         private Dispatch(
                 PaymentRequest request, long startMillis, long deadlineMillis, Consumer<PaymentOutcome> callback) {
             this.request = request;
@@ -332,7 +335,11 @@ public final class PaymentDispatcher {
                 recordLatency(dispatch, link, outcome, nowMillis - sentMillis);
             }
             if (link.endpoint.equals(dispatch.gateways.getFirst())) {
-                hedgeBudget.recordPayment(dispatch.isHedged && !dispatch.isAccepted);
+                boolean hasWastedHedge = dispatch.isHedged && !dispatch.isAccepted;
+                hedgeBudget.recordPayment(hasWastedHedge);
+                dispatch.hedgedLatencyMillis = hasWastedHedge ? nowMillis - sentMillis : 0;
+            } else if (outcome.isAccepted() && dispatch.hedgedLatencyMillis > 0) {
+                hedgeBudget.recordWastedHedgeLatency(nowMillis - sentMillis, dispatch.hedgedLatencyMillis);
             }
             if (!isUnavailable
                     && follower.allowsHedges()
