@@ -23,7 +23,7 @@ Node.js writes this format only with 2,048 iterations. The TypeScript SDK theref
 `KeyReader` returns a file's plain text, whatever its form. The root command installs one for each run, so no command has its own option and a new command cannot forget it.
 It is an inheritable thread-local, not a `ScopedValue`, because the console reads keys on threads that it starts. The two parallel streams that read keys pass it on by hand.
 
-## What the first plan missed
+## Cases beyond reading
 
 - **Commands that write keys.** `certificate replace-ca`, `renew`, `acquirer rotate-key` and `wallet restore` would have replaced an encrypted file by a plain one. Each now takes the passphrase of the file that it replaces or copies.
 - **`node add` copied the file's bytes,** which would have given a node a key that it cannot open. It now writes the plain text, and `keys encrypt` refuses a node's directory.

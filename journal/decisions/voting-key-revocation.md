@@ -24,14 +24,14 @@ The design said to reuse the path of convictions. Only the exclusion could be re
 | A third version of the group state | It waits for peers only at a start. A paused or isolated gateway would accept on its old state until its next poll |
 | **Follow the bound on ledger time: poll the ledger, and the peers while it is silent** | Chosen. It costs two small calls a second for each gateway, and one signature for each change |
 
-Each part has its own case in `RevokedKeyTest`, with 30 s batches:
+Each part was removed in turn, against the eleven fault cases of `RevokedKeyTest` that have 30 s batches:
 
-| Part | The case that needs it |
+| Part | The cases that fail without it |
 |---|---|
-| An answer from the last 4 s is a condition of the time check | A gateway that resumes, restarts or rejoins after the revocation |
-| Peers answer while the ledger is silent | One gateway is cut off from the ledger, or restarts during its outage |
-| Relays carry the ledger's signed list | The whole acquirer is cut off from the ledger |
-| The list is on disk | The only gateway that knew restarts during a ledger outage |
+| An answer from the last 4 s is a condition of the time check | Two: a gateway rejoins after an isolation, or restarts during a ledger outage |
+| Peers answer while the ledger is silent | Four: a gateway, or all of them, are cut off from the ledger; both restarts during its outage |
+| Relays carry the ledger's signed list | One: the whole acquirer is cut off from the ledger |
+| The list is on disk | One: the only gateway that knew restarts during a ledger outage |
 
 A relay's answer does not count as recent, because a dishonest relay could replay an old list. The ledger answers without waiting for its mirror: otherwise a dead mirror would keep a restarted
 group from accepting, which the time bound allows today.

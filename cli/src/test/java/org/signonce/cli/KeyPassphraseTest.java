@@ -24,6 +24,7 @@ import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.PBEParameterSpec;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,7 @@ import org.signonce.runtime.config.PassphraseException;
 import org.signonce.runtime.directory.NetworkDirectory;
 
 /** Key files that are encrypted with a passphrase. */
+@Tag("slow")
 class KeyPassphraseTest {
     private static final String SEED = "9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60";
     private static final String PASSPHRASE = "gr\u00FCne \u00C4pfel und Birnen";

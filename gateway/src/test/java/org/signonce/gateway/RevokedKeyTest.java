@@ -38,7 +38,7 @@ class RevokedKeyTest {
     private GatewayFixture fixture;
     private Payer payer;
 
-    private enum Fault {
+    enum Fault {
         NONE,
         PAUSED,
         ALL_PAUSED,
