@@ -510,7 +510,10 @@ paths:
                       properties:
                         recipient: {$ref: "#/components/schemas/Hex"}
                         amount: {$ref: "#/components/schemas/Amount"}
-                        status: {type: string, enum: [paid, insufficient_funds]}
+                        status:
+                          type: string
+                          enum: [paid, insufficient_funds, unauthorized]
+                          description: "`unauthorized` means that the merchant is frozen or recovered."
                         reference: {$ref: "#/components/schemas/Hex", description: That of its row in the report.}
                         height: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
@@ -1349,7 +1352,7 @@ components:
                      hold_captured, hold_canceled, hold_expired, not_held, capture_id_reused, capture_limit_exceeded, wrong_wallet,
                      refund_id_reused, insufficient_funds, reversal_not_final, payment_id_required,
                      amount_limit_exceeded, acquirer_key_required, scope_required, unknown_merchant, request_id_reused,
-                     webhook_id_reused, webhook_not_found, limit_reached, tip_exists, reference_reused, reference_not_found,
+                     webhook_id_reused, webhook_not_found, limit_reached, tip_exists, reference_reused, reference_not_found, account_restricted,
                      method_not_allowed, payment_id_ambiguous, order_reference_exists, payout_id_reused]
             message: {type: string}
             param: {type: [string, "null"], description: The offending field or header.}

@@ -97,6 +97,7 @@ and mark the entries that it supersedes.
 - [Who may read what](decisions/privacy.md)
 - [What races cost honest payments](decisions/races.md)
 - [Ranges versus change outputs](decisions/ranges-versus-change-outputs.md)
+- [Recovery and freezes](decisions/recovery-and-freezes.md)
 - [Releasing coins whose votes split](decisions/releases.md)
 - [Repeatable commands](decisions/repeatable-commands.md)
 - [Reserves and late refunds](decisions/reserves-and-late-refunds.md)

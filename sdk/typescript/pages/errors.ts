@@ -13,6 +13,10 @@ function describeRefusal({ code }: WalletError): string {
       return "That request is already paid. To pay again, ask for a new one.";
     case "consent_refused":
       return "The till is offline, and this wallet must go online before it can pay there.";
+    case "frozen":
+      return "This wallet is frozen. Contact its provider.";
+    case "recovered":
+      return "This wallet’s money has moved to a new wallet, and this one cannot pay.";
     case "no_committee":
       return "Too few of the network’s operators answer. Try again later.";
     case "unknown_committee":

@@ -87,6 +87,11 @@ export function renderBalance(balance: Balance, entries: readonly HistoryEntry[]
     [awaitingReclaim, "returns by itself when its lock ends."],
   ];
   const sentences = details.flatMap(([amount, text]) => (amount > 0n ? `${formatAmount(amount)} ${text}` : []));
+  const { isFrozen, newOwner } = balance.restriction;
+  if (newOwner !== undefined)
+    sentences.unshift(`This wallet is recovered, and its money goes to ${abbreviateKey(newOwner)}.`);
+  if (isFrozen)
+    sentences.unshift(`This wallet is frozen, with ${formatAmount(balance.blocked)}. Contact its provider.`);
   setText("#balance", formatAmount(spendable));
   setText("#balance-details", sentences.join(" "));
 }
@@ -123,7 +128,7 @@ function createEntryRow(entry: HistoryEntry): HTMLElement {
 function createRemainderRows(balance: Balance, entries: readonly HistoryEntry[]): HTMLElement[] {
   const { spendable, pending, account, unsettled, awaitingReclaim, reserved } = balance;
   const chargedEntries = entries.filter(({ status }) => status !== "failed");
-  const amount = spendable + awaitingReclaim + reserved - sumAmounts(chargedEntries, getSignedAmount);
+  const amount = spendable + awaitingReclaim + reserved + balance.blocked - sumAmounts(chargedEntries, getSignedAmount);
   if (amount === 0n || pending + account + unsettled > 0n) return [];
   const row = document.createElement("li");
   row.append(

@@ -41,6 +41,7 @@ import {
   signedHeaderCodec,
   spendCodec,
 } from "./objects.js";
+import { NO_RESTRICTION, type OwnerStatus, ownerStatusCodec, type Restriction } from "./owner-status.js";
 import { normalizePublicKey, validatePublicKey } from "./public-key.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
 import type { Signer, SigningKey } from "./signer.js";
@@ -50,6 +51,13 @@ import { evidenceCodec } from "./votes.js";
 /** The first rules version under which the ledger registers transfers. */
 const REGISTRATION_RULES_VERSION = 5n;
 
+const OWNER_ORDER_RULES_VERSION = 5n;
+const OWNER_ORDER_KINDS: readonly Operation["kind"][] = [
+  "setRecoveryKey",
+  "recoverOwner",
+  "setComplianceKey",
+  "setFrozen",
+];
 const ATTEMPT_TIMEOUT_MILLIS = 10_000;
 const DEBT_QUERY_TIMEOUT_MILLIS = 1_000;
 const STATUS_POLL_MILLIS = 5_000;
@@ -93,8 +101,10 @@ const REFUSALS = [
 ] as const;
 
 const BANK_OUTCOME_IDS = { already_applied: 13, reference_reused: 85 } as const;
+const OWNER_OUTCOME_IDS = { no_recovery_key: 93, owner_frozen: 94, already_recovered: 95 } as const;
 const MAX_REFERENCE_LENGTH = 140;
-export type LedgerOutcome = (typeof EFFECTS)[number] | (typeof REFUSALS)[number] | keyof typeof BANK_OUTCOME_IDS;
+export type LedgerOutcome =
+  (typeof EFFECTS)[number] | (typeof REFUSALS)[number] | keyof typeof BANK_OUTCOME_IDS | keyof typeof OWNER_OUTCOME_IDS;
 export type Decision = { outcome: LedgerOutcome; height: bigint };
 export type Operation =
   | { kind: "issue"; account: Hex; amount: bigint }
@@ -106,14 +116,18 @@ export type Operation =
   | { kind: "registerReversalKey"; key: Hex }
   | { kind: "collectReturns"; committeeId: number; lockId: Hex }
   | { kind: "moveReturns"; committeeId: number; payee: Payee; amount: bigint }
-  | { kind: "registerTransfer"; spend: Spend; provenLock: ProvenLock };
+  | { kind: "registerTransfer"; spend: Spend; provenLock: ProvenLock }
+  | { kind: "setRecoveryKey"; owner: Hex; recoveryKey: Hex; signerLock: ProvenLock | undefined }
+  | { kind: "recoverOwner"; owner: Hex; newOwner: Hex }
+  | { kind: "setComplianceKey"; key: Hex }
+  | { kind: "setFrozen"; owner: Hex; isFrozen: boolean };
 export type OperationBody = { signer: Hex; nonce: bigint; operation: Operation };
 export type SignedOperation = { body: OperationBody; signature: Hex };
 
 const OUTCOME_IDS = new Map<LedgerOutcome, number>([
   ...EFFECTS.map((name, index) => [name, 1 + index] as const),
   ...REFUSALS.map((name, index) => [name, FIRST_REFUSAL_ID + index] as const),
-  ...(Object.entries(BANK_OUTCOME_IDS) as [LedgerOutcome, number][]),
+  ...(Object.entries({ ...BANK_OUTCOME_IDS, ...OWNER_OUTCOME_IDS }) as [LedgerOutcome, number][]),
 ]);
 
 const outcomeCodec = transform(
@@ -159,6 +173,10 @@ const operationCodec = union<Operation>({
   moveReturns: [19, struct({ committeeId: committeeIdCodec, payee: payeeCodec, amount: amountCodec })],
   redeem: [21, struct({ reference: bankReferenceCodec, amount: amountCodec })],
   registerTransfer: [39, struct({ spend: spendCodec, provenLock: provenLockCodec })],
+  setRecoveryKey: [48, struct({ owner: keyCodec, recoveryKey: keyCodec, signerLock: optional(provenLockCodec) })],
+  recoverOwner: [49, struct({ owner: keyCodec, newOwner: keyCodec })],
+  setComplianceKey: [50, struct({ key: keyCodec })],
+  setFrozen: [51, struct({ owner: keyCodec, isFrozen: bool })],
 });
 const operationBodyCodec = prefixed(
   1,
@@ -292,6 +310,7 @@ const METHODS = {
   },
   getSpendStatuses: { id: 318, request: list(spendCodec), response: list(struct(spendStatusFields)) },
   getOwedAmount: { id: 356, request: keyCodec, response: varint },
+  getOwnerStatus: { id: 630, request: keyCodec, response: ownerStatusCodec },
   getAccountDetails: {
     id: 327,
     request: keyCodec,
@@ -409,6 +428,21 @@ function validateKeys(operation: Operation): Operation {
       return { ...operation, account: validatePublicKey(operation.account) };
     case "transfer":
       return { ...operation, payee: validatePublicKey(operation.payee) };
+    case "setRecoveryKey":
+      return {
+        ...operation,
+        owner: normalizePublicKey(operation.owner),
+        recoveryKey: validatePublicKey(operation.recoveryKey),
+      };
+    case "recoverOwner":
+      return {
+        ...operation,
+        owner: normalizePublicKey(operation.owner),
+        newOwner: validatePublicKey(operation.newOwner),
+      };
+    case "setFrozen":
+      return { ...operation, owner: validatePublicKey(operation.owner) };
+    case "setComplianceKey":
     case "registerReversalKey":
       return { ...operation, key: validatePublicKey(operation.key) };
     case "fund":
@@ -472,6 +506,15 @@ export class Ledger {
     const { networkId } = this.#network;
     const submission = encode(list(signedOperationCodec), [signedOperation]);
     const partition = this.#routeOperation(signedOperation.body);
+    if (OWNER_ORDER_KINDS.includes(signedOperation.body.operation.kind)) {
+      // A ledger of version 0.4.0 would answer that the order is malformed.
+      const { rulesVersion } = await this.#call(partition, METHODS.getPolicy, undefined, 0, timeoutMillis);
+      if (rulesVersion < OWNER_ORDER_RULES_VERSION)
+        throw new CallError(
+          "UNAVAILABLE",
+          `this needs ledger rules version ${OWNER_ORDER_RULES_VERSION}, got ${rulesVersion}`,
+        );
+    }
     const receipt = await this.#call(partition, METHODS.submitOperations, submission, 0, timeoutMillis);
     const submissionHash = computeHash(networkId, "ledger/submission", submission);
     const decisions = encode(list(decisionCodec), receipt.decisions);
@@ -539,6 +582,37 @@ export class Ledger {
         .map((partition) => this.#transport.call(partition, METHODS.getOwedAmount, owner, DEBT_QUERY_TIMEOUT_MILLIS)),
     );
     return results.reduce((sum, result) => sum + (result.status === "fulfilled" ? result.value : 0n), 0n);
+  }
+
+  /** Combines the answers of all partitions. Fails with `NOT_FOUND` if the reader key may not see the status. */
+  async getOwnerStatus(ownerKey: string): Promise<OwnerStatus> {
+    const owner = normalizePublicKey(ownerKey);
+    const status = await this.#call(this.#network.getRegistryPartition(), METHODS.getOwnerStatus, owner);
+    for (const partition of this.#network.listPartitions().slice(1)) {
+      // These know a recovery key only once it has ordered a recovery.
+      const share = await this.#call(partition, METHODS.getOwnerStatus, owner).catch(ignoreNotFound);
+      status.isKnown ||= share?.isKnown ?? false;
+      status.recalledAmount += share?.recalledAmount ?? 0n;
+      status.uncoveredAmount += share?.uncoveredAmount ?? 0n;
+    }
+    return status;
+  }
+
+  /** Asks the partition of the account. A ledger of version 0.4.0 lacks the method, and restricts nobody. */
+  getRestriction(owner: Hex): Promise<Restriction> {
+    const partition = this.#network.getAccountPartition(owner);
+    const deadline = new Deadline(this.#timeoutMillis);
+    return retryUntil(`ledger method ${METHODS.getOwnerStatus.id}`, deadline, () =>
+      this.#transport
+        .call(partition, METHODS.getOwnerStatus, owner, Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS))
+        .then(
+          ({ restriction }) => restriction,
+          (error) => {
+            if (error instanceof CallError && error.code === "UNKNOWN_METHOD") return NO_RESTRICTION;
+            throw error;
+          },
+        ),
+    );
   }
 
   /** Returns `undefined` if the lock does not exist yet. */
@@ -663,6 +737,10 @@ export class Ledger {
       case "moveReturns":
       case "reclaim":
         return this.#network.getOwnerPartition({ committeeId: operation.committeeId, owner: signer });
+      case "setRecoveryKey":
+      case "recoverOwner":
+      case "setComplianceKey":
+      case "setFrozen":
       case "registerReversalKey":
         return this.#network.getRegistryPartition();
       default:

@@ -50,6 +50,7 @@ export { type ListedPayment, MerchantClient, type PaymentList } from "./merchant
 export { Network, type NetworkFile } from "./network.js";
 export type * from "./objects.js";
 export { computeLockId, computeSpendId, invoiceCodec, spendCodec } from "./objects.js";
+export type { OwnerStatus, Restriction } from "./owner-status.js";
 export { paymentCodec } from "./payment-codec.js";
 export { requestPersistentStorage } from "./persistent-storage.js";
 export { formatPublicKey, parsePublicKey } from "./public-key.js";

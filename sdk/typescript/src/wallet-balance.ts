@@ -1,6 +1,7 @@
 import type { Hex } from "./codec.js";
 import type { Interval } from "./ledger.js";
 import { computeSpendId, type Input, type Spend, sumAmounts } from "./objects.js";
+import { coversLock, isRestricted, type Restriction } from "./owner-status.js";
 import {
   getMaximum,
   getMinimum,
@@ -27,6 +28,10 @@ export type Balance = {
   reserved: bigint;
   /** What merchants owe on reversed payments. It is not part of the funds. */
   owed: bigint;
+  /** What a freeze or a recovery keeps from this key: its account, its returns and the unsigned coins of its recalled locks. */
+  blocked: bigint;
+  /** Whether the key is frozen or recovered. */
+  restriction: Restriction;
   /** Why overdue coins of `unsettled` have not returned. */
   waitingRanges: WaitingRange[];
 };
@@ -148,15 +153,19 @@ export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint
       },
     ]) => (state.locks.entries.has(id) && operation.kind === "fund" ? operation.locks : []),
   );
-  const account = available - sumAmounts(fundedLocks);
+  const account = getMaximum(available - sumAmounts(fundedLocks), 0n);
+  const { restriction } = state;
+  const isBlocked = isRestricted(restriction);
   const balance: Balance = {
     spendable: 0n,
-    pending: incoming,
+    pending: isBlocked ? 0n : incoming,
     unsettled: 0n,
     awaitingReclaim: 0n,
-    account: getMaximum(account, 0n),
+    account: isBlocked ? 0n : account,
     reserved,
     owed,
+    blocked: isBlocked ? account + incoming : 0n,
+    restriction,
     waitingRanges: [],
   };
   const counted = createSettledSet(state);
@@ -183,7 +192,8 @@ export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint
       ? counted.add([{ lockId, offset: 0n, amount: nextOffset }])
       : [];
     balance[isUsable ? "unsettled" : "awaitingReclaim"] += sumAmounts(untracked);
-    balance[isUsable ? (proof === undefined ? "pending" : "spendable") : "awaitingReclaim"] += lock.amount - nextOffset;
+    const field = isUsable ? (proof === undefined ? "pending" : "spendable") : "awaitingReclaim";
+    balance[coversLock(restriction, proof) ? "blocked" : field] += lock.amount - nextOffset;
     balance.awaitingReclaim += state.getProgress(lockId).hiddenAmount;
   }
   return balance;

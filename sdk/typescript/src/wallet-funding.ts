@@ -7,7 +7,7 @@ import { CallError } from "./transport.js";
 import type { WalletContext } from "./wallet-context.js";
 import { deriveOperationNonce } from "./wallet-earlier-fundings.js";
 import type { EarlierTransfers } from "./wallet-earlier-transfers.js";
-import { WalletError } from "./wallet-error.js";
+import { requireUnrestricted, WalletError } from "./wallet-error.js";
 import { isDueForRenewal, listQueuedLockIds } from "./wallet-renewal.js";
 import {
   computeFundedLock,
@@ -69,6 +69,8 @@ export class LockFunder {
         await (requestId === undefined
           ? state.write(deleteAmountRequest(network.networkId, state, funding))
           : markAnswered(state, requestKey));
+        if (outcome === "unauthorized")
+          requireUnrestricted(await this.context.ledger.getRestriction(this.context.owner));
         requireApplied(outcome, amount);
         return this.#computeLockId(funding);
       }),

@@ -4,7 +4,7 @@ import { amountCodec, sumAmounts } from "./objects.js";
 import { Deadline, sleep } from "./retry.js";
 import { CallError } from "./transport.js";
 import type { WalletContext } from "./wallet-context.js";
-import { WalletError } from "./wallet-error.js";
+import { requireUnrestricted, WalletError } from "./wallet-error.js";
 import { listSpendableRanges, planSpends } from "./wallet-selection.js";
 import { getMaximum, getSpend } from "./wallet-state.js";
 import type { TransferSender } from "./wallet-transfers.js";
@@ -51,6 +51,7 @@ async function gatherFunds(transfers: TransferSender, amount: bigint): Promise<b
   const deadline = new Deadline(2 * Number((confirmationDepth + 1n) * batchIntervalMillis) + WAIT_SLACK_MILLIS);
   for (;;) {
     await transfers.synchronize();
+    requireUnrestricted(context.state.restriction);
     const { account, spendable, pending } = context.getBalance();
     if (account >= amount) return true;
     if (account + spendable + pending < amount) return false;

@@ -76,8 +76,13 @@ export class Refresh {
    */
   async run(remainingAttempts = MAX_READ_ATTEMPTS): Promise<Reading> {
     const { state, ledger } = this;
-    const [timeMillis, totalOwed] = await Promise.all([ledger.getTimeMillis(), ledger.getOwedAmount(this.owner)]);
+    const [timeMillis, totalOwed, restriction] = await Promise.all([
+      ledger.getTimeMillis(),
+      ledger.getOwedAmount(this.owner),
+      ledger.getRestriction(this.owner),
+    ]);
     await state.write([
+      ...state.updateRestriction(restriction),
       ...expireRequests(state, timeMillis),
       ...this.#correctPastTimes(timeMillis),
       state.clock.setTime(timeMillis),

@@ -10,11 +10,12 @@ import {
   type Payment,
   type PaymentId,
 } from "./objects.js";
+import { coversLock } from "./owner-status.js";
 import { normalizePublicKey } from "./public-key.js";
 import type { Change } from "./store.js";
 import { describeShortage } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
-import { WalletError } from "./wallet-error.js";
+import { requireUnrestricted, WalletError } from "./wallet-error.js";
 import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
 import { trackFundedCoins } from "./wallet-requests.js";
 import { listSpendableRanges, type Selection, selectInputs } from "./wallet-selection.js";
@@ -117,6 +118,7 @@ export class SpendSigner {
     const { context } = this;
     const selections = this.#findInputs(amount);
     if (selections !== undefined) return selections;
+    requireUnrestricted(context.state.restriction);
     const { spendable } = context.getBalance();
     if (spendable >= amount && amount > MIN_MERGED_CAPACITY_LOCKS * context.maxLockAmount) {
       throw new WalletError(
@@ -139,7 +141,9 @@ export class SpendSigner {
     const { clock, locks } = context.state;
     // If the wall clock has stepped forward, only the last ledger time finds the locks that are still spendable.
     for (const timeMillis of timesMillis ?? [clock.estimateTimeMillis(), clock.timeMillis]) {
-      const ranges = listSpendableRanges(locks.entries, context.computeMinFallbackTime(timeMillis));
+      const ranges = listSpendableRanges(locks.entries, context.computeMinFallbackTime(timeMillis)).filter(
+        ({ provenLock }) => !coversLock(context.state.restriction, provenLock.proof),
+      );
       const selections = selectInputs(ranges, amount, context.state.getSummary().committeePenalties);
       if (selections !== undefined) return selections;
     }

@@ -38,6 +38,7 @@ import {
   spendCodec,
   sumAmounts,
 } from "./objects.js";
+import { isRestricted, NO_RESTRICTION, type Restriction, restrictionCodec } from "./owner-status.js";
 import { paymentCodec } from "./payment-codec.js";
 import type { Change, Store } from "./store.js";
 import { Table } from "./table.js";
@@ -175,6 +176,8 @@ export class WalletState {
     readonly history: History,
     readonly clock: LedgerClock,
     private readonly summaries: Table<Summary>,
+    /** Has an entry while the key is frozen or recovered. */
+    private readonly restrictions: Table<Restriction>,
   ) {}
 
   static async load(store: Store): Promise<WalletState> {
@@ -201,6 +204,7 @@ export class WalletState {
       await History.load(store),
       await LedgerClock.load(store),
       await Table.load(store, "balance/", prefixed(1, summaryCodec)),
+      await Table.load(store, "restriction/", prefixed(1, restrictionCodec)),
     );
   }
 
@@ -222,6 +226,15 @@ export class WalletState {
   getSummary(): Summary {
     const amounts = { available: 0n, reserved: 0n, incoming: 0n, owed: 0n };
     return this.summaries.entries.get(SUMMARY_KEY) ?? { ...amounts, waitingRanges: [], committeePenalties: [] };
+  }
+
+  get restriction(): Restriction {
+    return this.restrictions.entries.get(SUMMARY_KEY) ?? NO_RESTRICTION;
+  }
+
+  updateRestriction(restriction: Restriction): Change[] {
+    if (isRestricted(restriction)) return this.restrictions.update(SUMMARY_KEY, restriction);
+    return this.restrictions.entries.has(SUMMARY_KEY) ? [this.restrictions.delete(SUMMARY_KEY)] : [];
   }
 
   updateSummary(fields: Partial<Summary>): Change[] {

@@ -4,6 +4,7 @@ import { sumAmounts } from "./objects.js";
 import { validatePublicKey } from "./public-key.js";
 import { computeBackoffMillis, type Deadline, sleep } from "./retry.js";
 import type { WalletContext } from "./wallet-context.js";
+import { requireUnrestricted } from "./wallet-error.js";
 import { listSpendableRanges, planSpends } from "./wallet-selection.js";
 import type { TransferSender } from "./wallet-transfers.js";
 
@@ -35,8 +36,8 @@ async function sendAccount(context: WalletContext, recipient: Hex): Promise<Hex[
 }
 
 function sumFunds(context: WalletContext): bigint {
-  const { spendable, pending, unsettled, awaitingReclaim, account, reserved } = context.getBalance();
-  return spendable + pending + unsettled + awaitingReclaim + account + reserved;
+  const { spendable, pending, unsettled, awaitingReclaim, account, reserved, blocked } = context.getBalance();
+  return spendable + pending + unsettled + awaitingReclaim + account + reserved + blocked;
 }
 
 /** A hold that is not on the ledger yet is part of the funds. */
@@ -69,6 +70,7 @@ export async function sweepWallet(
   const ids: Hex[] = [];
   await transfers.synchronize();
   for (let roundIndex = 0; ; roundIndex++) {
+    requireUnrestricted(context.state.restriction);
     ids.push(...(await sendLocks(transfers, recipient)), ...(await sendAccount(context, recipient)));
     await transfers.synchronize();
     // The rest of a hold that closes after this is not in the funds yet.

@@ -4,10 +4,12 @@ import type { OfflinePayment } from "./deferred-objects.js";
 import type { Ledger } from "./ledger.js";
 import type { Network } from "./network.js";
 import type { Invoice, Payment } from "./objects.js";
+import { isRestricted } from "./owner-status.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
 import { type Balance, listDeferredPayments, listReturningIds, type Wait } from "./wallet-balance.js";
 import { WalletContext, type WalletOptions } from "./wallet-context.js";
 import { EarlierTransfers } from "./wallet-earlier-transfers.js";
+import { WalletError } from "./wallet-error.js";
 import { LockFunder } from "./wallet-funding.js";
 import type { HistoryEntry, HistoryQuery } from "./wallet-history.js";
 import { recordHolds } from "./wallet-holds.js";
@@ -209,6 +211,21 @@ export class Wallet {
     return this.#wakeWatcherAfter(redeemFunds(this.#transfers, reference, amount));
   }
 
+  /**
+   * Registers the key, such as the wallet provider's, that may move this wallet's money to a new key at any time. Only that key can
+   * replace itself. A repetition changes nothing.
+   */
+  async setRecoveryKey(recoveryKey: string): Promise<void> {
+    const { owner, state } = this.#context;
+    const [signerLock] = [...state.locks.entries.values()].flatMap(({ lock, proof }) => (proof ? { lock, proof } : []));
+    const order = await this.#context.signOperation({ kind: "setRecoveryKey", owner, recoveryKey, signerLock });
+    const { outcome } = await this.ledger.submitOperation(order);
+    if (outcome === "owner_frozen") throw new WalletError("frozen", "a frozen key cannot register a recovery key");
+    if (outcome === "already_registered")
+      throw new WalletError(outcome, "the wallet has another recovery key, and only that key can replace itself");
+    if (outcome !== "applied") throw new WalletError(outcome, `the ledger refused recoveryKey=${recoveryKey}`);
+  }
+
   /** Queues the return of each lock's unspent coins to the account at its fallback time. The locks stay spendable. */
   reclaim(): Promise<Hex[]> {
     return this.#context.runLedgerTask(() => this.#funder.reclaimLocks());
@@ -226,11 +243,12 @@ export class Wallet {
       const refresh = () => new Refresh(context, committees).run();
       let reading = await refresh();
       if (await releaseOverdueCoins(context, reading)) reading = await refresh();
-      if (await lockReturns(context, committees, reading.fundsByCommittee)) reading = await refresh();
+      const canMoveFunds = !isRestricted(context.state.restriction);
+      if (canMoveFunds && (await lockReturns(context, committees, reading.fundsByCommittee))) reading = await refresh();
       await this.#transfers.earlier.startRead();
       await this.#transfers.submitPending();
-      if (await renewLocks(this.#transfers, committees, reading.statuses)) reading = await refresh();
-      await this.#funder.recycleLocks(reading.statuses);
+      if (canMoveFunds && (await renewLocks(this.#transfers, committees, reading.statuses))) reading = await refresh();
+      if (canMoveFunds) await this.#funder.recycleLocks(reading.statuses);
       if (this.#watcher !== undefined) await collectReturns(context, reading.fundsByCommittee);
       await recordHolds(context);
       await recordRefunds(context);

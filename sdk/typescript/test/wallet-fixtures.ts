@@ -23,6 +23,7 @@ import {
   type Spend,
   sumAmounts,
 } from "../src/objects.js";
+import { NO_RESTRICTION, type OwnerStatus, type Restriction } from "../src/owner-status.js";
 import { SigningKey } from "../src/signer.js";
 import { CallError, type Endpoint, type Method } from "../src/transport.js";
 import { type Certificate, computeVoteRoot, type Evidence, type SignedRoot } from "../src/votes.js";
@@ -36,7 +37,7 @@ export const [GET_ACCOUNT_DETAILS, GET_SPEND_DETAILS] = [327, 328];
 export const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
 export const [GET_TIME, GET_ACCOUNT, GET_LOCK, GET_OWNER_LOCKS, GET_REGISTRY] = [310, 314, 315, 316, 339];
 export const [GET_STATUS, GET_MOVEMENTS] = [311, 329];
-export const GET_ANNOUNCEMENTS = 12;
+export const [GET_ANNOUNCEMENTS, GET_OWNER_STATUS] = [12, 630];
 const [GET_POLICY, GET_REGISTERED_TRANSFER, GET_LOCK_LIMIT] = [325, 399, 607];
 export const [PROVE_LOCKS, READ_TRANSFERS, READ_FUNDINGS] = [347, 358, 359];
 const FIRST_OPERATOR_PORT = 100;
@@ -90,6 +91,18 @@ export function createLockStatus(
     spentEnd: 0n,
     state: "open",
     spentAmount: 0n,
+  };
+}
+
+export function createOwnerStatus(owner: Hex, restriction: Restriction): OwnerStatus {
+  return {
+    owner,
+    restriction,
+    isKnown: true,
+    recoveryKey: undefined,
+    complianceKey: undefined,
+    recalledAmount: 0n,
+    uncoveredAmount: 0n,
   };
 }
 
@@ -251,6 +264,7 @@ export class MockNetwork extends MockTransport {
         return this.maxLockAmount;
       },
       [READ_FUNDINGS]: () => ({ fundings: [], nextMaxIndex: 0n }),
+      [GET_OWNER_STATUS]: (owner: Hex) => createOwnerStatus(owner, NO_RESTRICTION),
       [GET_ANNOUNCEMENTS]: () => [],
       [GET_ACCOUNT]: () => ({ balance: this.#accountBalance, refundDebt: 0n }),
       [GET_OWNER_LOCKS]: ({ committeeId }: { committeeId: number }) => ({

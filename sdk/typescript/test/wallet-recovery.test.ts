@@ -40,7 +40,7 @@ async function createFixture(context: TestContext) {
     synchronizeRepeatedly: async (wallet: Wallet, expectedTotal: bigint): Promise<Balance> => {
       for (let count = 0; count < 8; count++) {
         if (count % 2 === 1) transport.sealBatches(10n);
-        const { waitingRanges: _, owed: _owed, ...amounts } = await wallet.synchronize();
+        const { waitingRanges: _, owed: _owed, restriction: _restriction, ...amounts } = await wallet.synchronize();
         assert.equal(
           Object.values(amounts).reduce((sum, amount) => sum + amount),
           expectedTotal,

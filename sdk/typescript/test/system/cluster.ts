@@ -292,3 +292,33 @@ test("the history agrees with the ledger after a seeded mix of operations, and a
     assert.deepEqual(await sendGift(restored, friend, amount), { spendId, kind: "accepted" });
   }
 });
+
+test("a wallet is frozen, unfrozen and then recovered to a new wallet", async (context) => {
+  const [complianceKey, recoveryKey] = [new SigningKey("c0".repeat(32)), new SigningKey("c1".repeat(32))];
+  const successor = await createWallet(context, []);
+  const submitOrder = async (key: SigningKey, order: Parameters<typeof signOperation>[2]) =>
+    (await successor.ledger.submitOperation(signOperation(network.networkId, key, order))).outcome;
+  assert.equal(await submitOrder(issuerKey, { kind: "setComplianceKey", key: complianceKey.publicKey }), "applied");
+  await successor.ledger.awaitCredits();
+  const wallet = await createWallet(context, [900n]);
+  const owner = wallet.publicKey;
+  const recovery = { kind: "recoverOwner", owner, newOwner: successor.publicKey } as const;
+  assert.equal(await submitOrder(recoveryKey, recovery), "no_recovery_key");
+  await wallet.setRecoveryKey(recoveryKey.publicKey);
+  await assert.rejects(wallet.setRecoveryKey(complianceKey.publicKey), { code: "already_registered" });
+  assert.equal((await wallet.ledger.getOwnerStatus(owner)).recoveryKey, recoveryKey.publicKey);
+
+  assert.equal(await submitOrder(complianceKey, { kind: "setFrozen", owner, isFrozen: true }), "applied");
+  await waitForAccountBalance(wallet, 900n);
+  const { spendable, blocked, restriction } = await wallet.synchronize();
+  assert.deepEqual([spendable, blocked, restriction.isFrozen], [0n, 900n, true]);
+  await assert.rejects(wallet.fund(900n), { code: "frozen" });
+
+  assert.equal(await submitOrder(complianceKey, { kind: "setFrozen", owner, isFrozen: false }), "applied");
+  await waitUntil(async () => (await wallet.synchronize()).account === 900n);
+  await wallet.fund(900n);
+  assert.equal(await submitOrder(recoveryKey, recovery), "applied");
+  await waitForAccountBalance(successor, 900n);
+  assert.equal((await wallet.synchronize()).restriction.newOwner, successor.publicKey);
+  await assert.rejects(wallet.pay((await openTerminal(context)).beginTap(1n)), { code: "recovered" });
+});

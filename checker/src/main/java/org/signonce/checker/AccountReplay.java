@@ -51,6 +51,7 @@ final class AccountReplay {
     private long dueDebt;
 
     private long lastBatchCredit;
+    private long lastDebtHeight;
     private boolean hasViolation;
 
     AccountReplay(CheckContext context, Bytes32 account) {
@@ -71,6 +72,9 @@ final class AccountReplay {
         checkFundedRefundsPaid(lastHeight);
         if (dueDebt > 0 && balance - lastBatchCredit > unavailableAmount) {
             addViolation(Check.REFUND_MISMATCH, lastHeight, "owes refunds of " + dueDebt);
+        }
+        if (context.owners().isSwept(account, lastHeight) && balance - lastBatchCredit > unavailableAmount) {
+            addViolation(Check.RECOVERY_INCOMPLETE, lastHeight, "keeps money after its recovery");
         }
         if (context.ledger().hasAllPartitions()) {
             missingReservesByHeight.forEach((height, amount) -> {
@@ -96,14 +100,23 @@ final class AccountReplay {
                     missingReservesByHeight.merge(height, -amount, Long::sum);
                 }
             }
-            case DEBIT -> balance -= amount;
+            case DEBIT -> {
+                balance -= amount;
+                // A debt arrives while the next batch is open.
+                if (dueDebt > 0 && lastDebtHeight + 2 <= height) {
+                    addViolation(Check.DEBT_EVADED, height, "moved money while it owed " + dueDebt);
+                }
+            }
             case REFUND_PAYMENT -> {
                 long fundedAmount = Math.min(amount, fundedAmounts.getOrDefault(movement.spendId(), 0L));
                 changeFundedAmount(movement.spendId(), -fundedAmount);
                 dueDebt -= amount - fundedAmount;
                 balance -= amount;
             }
-            case REFUND_DEBT -> dueDebt += height < lastHeight ? amount : 0;
+            case REFUND_DEBT -> {
+                dueDebt += height < lastHeight ? amount : 0;
+                lastDebtHeight = height;
+            }
             case FUNDED_REFUND -> {
                 debitReserve(movement);
                 changeFundedAmount(movement.spendId(), amount);

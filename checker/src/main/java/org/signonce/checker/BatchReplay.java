@@ -198,6 +198,7 @@ final class BatchReplay {
                     ClaimPromotion _,
                     Policy _,
                     AcquirerChange _,
+                    LedgerEntry.OwnerOrder _,
                     Ignored _ -> {}
         }
     }

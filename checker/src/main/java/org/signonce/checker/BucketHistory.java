@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.signonce.checker.AccountReplay.Kind;
 import org.signonce.checker.AccountReplay.Movement;
 import org.signonce.checker.history.HistoryReader;
@@ -46,6 +47,7 @@ final class BucketHistory {
     final AccountChecker accounts;
     final HoldChecker holds;
     final DeferredChecker deferredTaps;
+    final RestrictionChecker restrictions;
     final ReturnBalanceChecker returns = new ReturnBalanceChecker();
     /** The owners that the run's clients recorded. An existing cluster also holds the owners of other runs. */
     final Set<Bytes32> recordedOwners = new HashSet<>();
@@ -60,6 +62,7 @@ final class BucketHistory {
         this.deferredTaps = new DeferredChecker(context);
         this.accounts = new AccountChecker(context);
         this.holds = new HoldChecker(context);
+        this.restrictions = new RestrictionChecker(context);
         this.hasher = new DomainHasher(Bytes32.parseHex(context.facts().networkId()));
     }
 
@@ -224,16 +227,22 @@ final class BucketHistory {
                 lock.creationHeight = height;
                 lock.isCertified = isCertified;
             }
-            case Issue(var id, var account, long amount) -> addOperation(id, account, height, order, amount);
+            case Issue(var id, var account, long amount) -> {
+                accounts.addOperation(id);
+                accounts.addMovement(account, new Movement(Kind.CREDIT, height, order, amount));
+            }
+            case Transfer(var id, var payer, var payee, long amount) ->
+                addDebit(id, payer, payee, new Movement(Kind.DEBIT, height, order, amount));
+            case Funding(var id, var payer, long amount, var _) ->
+                addDebit(id, payer, null, new Movement(Kind.DEBIT, height, order, amount));
+            case BondPosting(var id, var payer, var _, long amount) ->
+                addDebit(id, payer, null, new Movement(Kind.DEBIT, height, order, amount));
             case LedgerEntry.Redemption(var id, var account, long amount, var _) ->
-                addOperation(id, account, height, order, -amount);
+                addDebit(id, account, null, new Movement(Kind.DEBIT, height, order, amount));
             case LedgerEntry.LockSplit split -> {
                 getLock(split.wholeLockId()).isSplit = true;
                 split.lockIds().forEach(lockId -> getLock(lockId).isExpected = true);
             }
-            case Transfer(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);
-            case Funding(var id, var payer, long amount, var _) -> addOperation(id, payer, height, order, -amount);
-            case BondPosting(var id, var payer, var _, long amount) -> addOperation(id, payer, height, order, -amount);
             case AccountCredit(var account, long amount) ->
                 accounts.addMovement(account, new Movement(Kind.CREDIT, height, order, amount));
             case ReservedCredit(var account, long amount, long releaseHeight) ->
@@ -245,7 +254,11 @@ final class BucketHistory {
     }
 
     private void addReturnsMove(ReturnsMove move, EntryPosition position) {
-        accounts.addOperation(move.operationId());
+        Bytes32 target = move.lockId() == null ? move.owner() : null;
+        if (!restrictions.checkDebit(
+                move.operationId(), move.owner(), target, /* isFromReturns= */ true, position.height())) {
+            accounts.addOperation(move.operationId());
+        }
         returns.addChange(move.owner(), move.committeeId(), position, -move.amount());
         Bytes32 lockId = move.lockId();
         if (lockId != null) {
@@ -253,10 +266,12 @@ final class BucketHistory {
         }
     }
 
-    private void addOperation(Bytes32 operationId, Bytes32 account, long height, long order, long amount) {
-        accounts.addOperation(operationId);
-        accounts.addMovement(
-                account, new Movement(amount < 0 ? Kind.DEBIT : Kind.CREDIT, height, order, Math.abs(amount)));
+    /** One recovery may cause any number of debits, and every other operation one. */
+    private void addDebit(Bytes32 operationId, Bytes32 payer, @Nullable Bytes32 payee, Movement debit) {
+        if (!restrictions.checkDebit(operationId, payer, payee, /* isFromReturns= */ false, debit.height())) {
+            accounts.addOperation(operationId);
+        }
+        accounts.addMovement(payer, debit);
     }
 
     private void addPayerEntry(LedgerEntry entry, long height, long order) {

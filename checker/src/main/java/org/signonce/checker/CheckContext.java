@@ -1,6 +1,7 @@
 package org.signonce.checker;
 
 import org.signonce.checker.history.NetworkFacts;
+import org.signonce.checker.wire.LedgerEntry;
 
 /** What the checks of every owner share. */
 record CheckContext(
@@ -13,6 +14,7 @@ record CheckContext(
         PolicyChecker policy,
         AcquirerChecker acquirers,
         RevocationChecker revocations,
+        OwnerOrderReplay owners,
         LedgerChecker ledger,
         ReturnDeadlines deadlines,
         OutageIntervals ledgerOutages,
@@ -34,6 +36,7 @@ record CheckContext(
                 new PolicyChecker(facts, committees, bonds, findings),
                 new AcquirerChecker(facts, findings),
                 new RevocationChecker(deadlines, findings),
+                new OwnerOrderReplay(findings),
                 ledger,
                 deadlines,
                 new OutageIntervals(),
@@ -50,6 +53,9 @@ record CheckContext(
             policy.applyEntry(entry, height);
             bank.applyEntry(entry, height);
             revocations.applyEntry(entry, height);
+            if (entry instanceof LedgerEntry.OwnerOrder order) {
+                owners.applyOrder(order, height);
+            }
         });
         claims.finishReplay(ledger.getLastHeight());
         acquirers.replayChanges();

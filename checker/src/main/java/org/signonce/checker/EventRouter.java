@@ -204,7 +204,7 @@ final class EventRouter {
             case PartialPayment _, Claim _, ClaimExtension _, ClaimPromotion _, ClaimCancellation _, ClaimPayment _ ->
                 routeToNetwork(location);
             case CommitteeRegistration _, Conviction _, AcquirerChange _ -> routeToNetwork(location);
-            case IdentityRegistration _, VotingKeyRevocation _ -> routeToNetwork(location);
+            case IdentityRegistration _, VotingKeyRevocation _, LedgerEntry.OwnerOrder _ -> routeToNetwork(location);
             case Ignored _ -> {}
         }
     }

@@ -138,6 +138,7 @@ public final class HistoryChecker implements AutoCloseable {
         new RefundChecker(context, bucket).checkRefunds();
         bucket.holds.checkHolds(bucket.spends.values());
         bucket.deferredTaps.checkTaps(bucket::getLock);
+        bucket.restrictions.checkLocks(bucket.locks.values());
         bucket.accounts.checkAccounts();
         bucket.returns.checkBalances(context.findings());
     }

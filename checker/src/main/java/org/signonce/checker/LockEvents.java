@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.signonce.checker.wire.LedgerEntry.Release;
@@ -50,6 +51,17 @@ final class LockEvents {
             releases = new TreeMap<>();
         }
         releases.put(position, release);
+    }
+
+    /** Returns how many coins neither a certificate nor a release has consumed. Requires that the ledger has created the lock. */
+    long countUnspentCoins() {
+        LockFields created = Objects.requireNonNull(lock);
+        long amount =
+                created.amount() - partlyPaidAmount - countReleasedCoins(new Range(created.id(), 0, created.amount()));
+        for (Use use : uses) {
+            amount -= use.spend().hasConsumedInputs() ? use.end() - use.start() : 0;
+        }
+        return amount;
     }
 
     /** Returns how many coins of {@code range} are released. */

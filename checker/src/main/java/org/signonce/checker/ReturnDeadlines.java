@@ -45,6 +45,10 @@ final class ReturnDeadlines {
         outages.addOutage(startMillis, endMillis);
     }
 
+    boolean hasOutage(long startMillis, long endMillis) {
+        return outages.overlaps(startMillis, endMillis);
+    }
+
     /** Runs once, after all seals and outages have been added. */
     void computeDeadlines() {
         List<AvailableBatch> batches = new ArrayList<>();

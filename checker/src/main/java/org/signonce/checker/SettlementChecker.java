@@ -293,12 +293,7 @@ final class SettlementChecker {
                     lockId);
         }
         context.policy().checkLock(lock, history.creationHeight);
-        long unspentAmount = lock.amount()
-                - history.partlyPaidAmount
-                - history.countReleasedCoins(new SpendFields.Range(lockId, 0, lock.amount()));
-        for (LockEvents.Use use : history.uses) {
-            unspentAmount -= use.spend().hasConsumedInputs() ? use.end() - use.start() : 0;
-        }
+        long unspentAmount = history.countUnspentCoins();
         boolean isDue = history.reclaimDueHeight >= 0
                 && history.reclaimDueHeight <= context.ledger().getLastHeight();
         if (isDue

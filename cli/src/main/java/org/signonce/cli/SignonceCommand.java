@@ -19,6 +19,7 @@ import org.signonce.cli.cluster.KeysCommand;
 import org.signonce.cli.cluster.MinterCommand;
 import org.signonce.cli.cluster.NodeCommand;
 import org.signonce.cli.cluster.OperatorCommand;
+import org.signonce.cli.cluster.OwnerCommand;
 import org.signonce.cli.cluster.PolicyCommand;
 import org.signonce.cli.cluster.ProcessCommands;
 import org.signonce.cli.cluster.ShardCommand;
@@ -64,6 +65,7 @@ import picocli.CommandLine.ScopeType;
             AccountCommand.class,
             MinterCommand.class,
             BankCommand.class,
+            OwnerCommand.class,
             BondCommand.class,
             PolicyCommand.class,
             AccessCommand.class,

@@ -22,6 +22,7 @@ import org.signonce.protocol.Challenge;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.ledger.BankReference;
+import org.signonce.protocol.api.ledger.OwnerStatus;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.deferred.OfflinePayment;
@@ -258,6 +259,19 @@ public final class Wallet implements AutoCloseable {
     /** Queues the reclaim of every lock. Each stays spendable, and its rest returns at its fallback time. */
     public Balance reclaim() {
         return loop.await(agent::reclaim);
+    }
+
+    /**
+     * Registers the key, such as the wallet provider's, that may move this wallet's money to a new key at any time. Only that key can
+     * replace itself. A repetition changes nothing.
+     */
+    public void setRecoveryKey(PublicKey recoveryKey) {
+        loop.await(() -> agent.setRecoveryKey(recoveryKey));
+    }
+
+    /** Reads the wallet's recovery key, its restriction and the network's compliance key from the ledger. */
+    public OwnerStatus fetchStatus() {
+        return loop.await(agent::fetchStatus);
     }
 
     /** Waits until no funds are pending. */

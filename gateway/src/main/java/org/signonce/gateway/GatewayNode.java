@@ -45,6 +45,7 @@ import org.signonce.gateway.replication.GroupStateSynchronizer;
 import org.signonce.gateway.replication.PaymentIdHomes;
 import org.signonce.gateway.replication.ReversalAnnouncer;
 import org.signonce.gateway.replication.RevokedKeyReplica;
+import org.signonce.gateway.reversal.RecallPoller;
 import org.signonce.gateway.reversal.ReleaseService;
 import org.signonce.gateway.reversal.ReversalService;
 import org.signonce.gateway.rpc.GatewayRpcServer;
@@ -278,6 +279,7 @@ public final class GatewayNode implements Node {
         captures = new CaptureService(environment, authorizer, secrets.reversalKeySource(), ledger);
         captures.registerMethods();
         reversalService.start();
+        RecallPoller.startAll(environment, ledger, releases);
         formerCompletions.start();
         deferredTaps = new DeferredService(
                 environment,

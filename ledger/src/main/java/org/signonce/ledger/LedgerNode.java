@@ -25,6 +25,7 @@ import org.signonce.ledger.service.MirrorConflictService;
 import org.signonce.ledger.service.Partition;
 import org.signonce.ledger.service.PartitionFacts;
 import org.signonce.ledger.service.QueryService;
+import org.signonce.ledger.service.RecallService;
 import org.signonce.ledger.service.ReturnService;
 import org.signonce.ledger.service.SettlementFeedService;
 import org.signonce.ledger.service.SpendFeedService;
@@ -156,8 +157,10 @@ public final class LedgerNode implements Node {
         SubmissionQueue submissions = new SubmissionQueue(config.maxBacklogBytes());
         var settlementFeed = new SettlementFeedService(environment, started);
         settlementFeed.register();
+        var recalls = new RecallService(environment, started);
+        recalls.register();
         SubmissionService submissionService = new SubmissionService(
-                environment, started, submissions, settlementFeed, space, config.maxMerchantAccounts());
+                environment, started, submissions, settlementFeed, recalls, space, config.maxMerchantAccounts());
         submissionService.register();
         QueryService queries = new QueryService(environment, started, submissions);
         queries.register();
@@ -182,6 +185,7 @@ public final class LedgerNode implements Node {
         started.recover(() -> {
             facts.start(environment, started);
             returns.start();
+            recalls.start();
             queries.startIndexing();
             advancer.sendAdvances();
             if (partitionIndex == LedgerRouting.COORDINATOR_PARTITION) {

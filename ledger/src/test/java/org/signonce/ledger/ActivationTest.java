@@ -1,6 +1,7 @@
 package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,6 +34,8 @@ import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.LockRecall;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
@@ -53,7 +56,10 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Environment;
+import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.storage.DiskFile;
@@ -115,6 +121,35 @@ class ActivationTest {
         assertThat(Stream.of(owner, secondTreasury, joinedOperator).map(ledger::getBalance))
                 .containsExactly(340L, 900L, 50L);
         new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    @Test
+    void recoveryWaitsForTheRulesAGatewayAndTheGuarantors() throws IOException {
+        loadDisks(1, true);
+        var guarantor = new Endpoint("operator", "guarantor", 7000);
+        Environment guarantorEnvironment =
+                ledger.simulation.addMachine(guarantor).boot();
+        ledger.operators = List.of(new NetworkDirectory.Operator(
+                "operator", ledger.keys.operatorKeys.getFirst().getPublicKey(), List.of(guarantor)));
+        ledger.oldVersionMachines.add(ledger.getPrimary(1));
+        ledger.machines.forEach(ledger::start);
+        SigningKey recoveryKey = ledger.keys.createKey();
+        var registration = new Operation.SetRecoveryKey(owner.getPublicKey(), recoveryKey.getPublicKey(), null);
+        var recovery = new Operation.RecoverOwner(owner.getPublicKey(), victim.getPublicKey());
+
+        assertThatThrownBy(() -> ledger.submit(registration, owner)).hasMessageContaining("newer ledger rules");
+        ledger.oldVersionMachines.clear();
+        ledger.restartAll();
+        ledger.apply(registration, owner);
+        assertThatThrownBy(() -> ledger.submit(recovery, recoveryKey)).hasMessageContaining("need a running gateway");
+        ledger.<List<LockRecall>>call(callback -> ledger.acquirerClient.takeRecalls(0, List.of(), callback));
+        assertThatThrownBy(() -> ledger.submit(recovery, recoveryKey)).hasMessageContaining(guarantor + " is older");
+        guarantorEnvironment
+                .getNetwork()
+                .register(
+                        GuarantorMethods.GET_FEATURE_LEVEL,
+                        (_, _, responder) -> responder.respond(GuarantorMethods.FEATURE_LEVEL));
+        ledger.apply(recovery, recoveryKey);
     }
 
     @ParameterizedTest

@@ -194,7 +194,8 @@ final class ExportAudit {
                 entry.skip(tag == 34 ? PublicKey.BYTES : 2 * PublicKey.BYTES);
                 bondTotal += entry.readVarint();
             }
-            default -> assertThat(tag).isIn(6, 7, 15, 23, 25, 35, 36, 37, 38, 39, 42, 43, 44, 45, 46, 47, 48, 49, 52);
+            default ->
+                assertThat(tag).isIn(6, 7, 15, 23, 25, 28, 35, 36, 37, 38, 39, 42, 43, 44, 45, 46, 47, 48, 49, 52, 61);
         }
     }
 
@@ -258,8 +259,9 @@ final class ExportAudit {
     private void applyRelease(ByteReader entry, long height) {
         Hash lockId = Hash.readFrom(entry);
         Committee.readId(entry);
-        entry.skip(PublicKey.BYTES);
+        PublicKey owner = PublicKey.readFrom(entry);
         IntervalSet coins = IntervalSet.readFrom(entry);
+        returnBalances.computeIfPresent(owner, (_, balance) -> balance + coins.getTotalLength());
         for (int index = 0; index < coins.getIntervalCount(); index++) {
             Input range = new Input(lockId, coins.getStart(index), coins.getEnd(index) - coins.getStart(index));
             debitLock(range);

@@ -100,6 +100,9 @@ final class SimulatedLedger {
 
     LedgerConfig config;
 
+    /** The nodes read it at their next start. */
+    List<NetworkDirectory.Operator> operators = List.of();
+
     /** From their next start, these nodes serve only the methods of the previous release. */
     final Set<SimulatedMachine> oldVersionMachines = new HashSet<>();
 
@@ -193,7 +196,14 @@ final class SimulatedLedger {
                             ? OldVersionMethods.restrictEnvironment(environment)
                             : environment,
                     config,
-                    directory,
+                    new NetworkDirectory(
+                            parameters,
+                            List.of(),
+                            operators,
+                            directory.committees(),
+                            directory.ledgerPartitions(),
+                            directory.gatewayGroups(),
+                            List.of()),
                     keys.ledgerKey,
                     machine.getEndpoint());
             nodes.put(machine, node);

@@ -24,6 +24,8 @@ public final class SimulatorMain {
             NetworkSimulation::runSeed,
             "offline",
             OfflineSimulation::runSeed,
+            "owners",
+            NetworkSimulation::runOwnerSeed,
             "wide",
             NetworkSimulation::runWideSeed));
 

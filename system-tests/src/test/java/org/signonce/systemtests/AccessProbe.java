@@ -65,6 +65,7 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
 import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
+import org.signonce.protocol.api.ledger.OwnerMethods;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
@@ -302,6 +303,8 @@ final class AccessProbe implements AutoCloseable {
         callMethod(BankMethods.GET_MINT, new BankReference("a"));
         callMethod(BankMethods.GET_REDEMPTION, new RedemptionQuery(account, new BankReference("a")));
         callMethod(BankMethods.READ_SUPPLY_CHANGES, new SupplyQuery(/* readsRedemptions= */ false, 0, 0, 10));
+        callMethod(OwnerMethods.GET_OWNER_STATUS, account);
+        callMethod(OwnerMethods.TAKE_RECALLS, List.of());
         callMethod(
                 LedgerMethods.READ_PAYMENT_FEED,
                 new PaymentFeedQuery(account, null, PaymentEvent.Position.createStartOfBatch(1), 10));

@@ -108,6 +108,7 @@ class PrivacySystemTest {
                         "read_supply_changes",
                         "get_notes",
                         "get_many_notes",
+                        "take_recalls",
                         "read_acquirer_feed",
                         "set_access_policy"))
                 .allSatisfy(name -> assertThat(answersBefore)

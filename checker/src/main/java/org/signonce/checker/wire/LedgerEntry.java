@@ -173,6 +173,18 @@ public sealed interface LedgerEntry {
     record KeyRotation(Bytes32 signer, Bytes32 currentKey, Bytes32 newKey, long extensionEndHeight)
             implements AcquirerChange {}
 
+    /** An order on the authority over an owner's money, which partition 0 exports. */
+    sealed interface OwnerOrder extends LedgerEntry {}
+
+    record RecoveryKeyChange(Bytes32 signer, Bytes32 owner, Bytes32 recoveryKey) implements OwnerOrder {}
+
+    /** The transfers and moves of returns that carry out a recovery have its {@code operationId}. */
+    record Recovery(Bytes32 operationId, Bytes32 signer, Bytes32 owner, Bytes32 newOwner) implements OwnerOrder {}
+
+    record ComplianceKeyChange(Bytes32 complianceKey) implements OwnerOrder {}
+
+    record FreezeChange(Bytes32 signer, Bytes32 owner, boolean isFrozen) implements OwnerOrder {}
+
     /** A registration or a notice that no check depends on. */
     record Ignored() implements LedgerEntry {}
 
@@ -223,6 +235,7 @@ public sealed interface LedgerEntry {
                         Bytes32.readHash(in), Bytes32.readKey(in), Bytes32.readKey(in), readAmount(in), in.get() == 1);
             case 24 -> readRelease(in);
             case 25 -> readLockSplit(in, hasher);
+            case 28 -> readOwnerOrder(in);
             case 32 -> new AccountCredit(Bytes32.readKey(in), readAmount(in));
             case 33, 50 -> new LockCredit(LockFields.read(in, hasher), /* isCertified= */ tag == 50);
             case 34 -> new BondCredit(Bytes32.readKey(in), Bytes32.ZERO, readAmount(in));
@@ -244,7 +257,7 @@ public sealed interface LedgerEntry {
                         Wire.readVarint(in));
             case 44 -> new ClaimPromotion(Bytes32.readHash(in));
 
-            case 45, 46, 48 -> new Ignored();
+            case 45, 46, 48, 61 -> new Ignored();
             case 47 -> new Policy(Wire.readIntVarint(in), readAmount(in));
             case 51 ->
                 new RefundDebit(
@@ -300,6 +313,19 @@ public sealed interface LedgerEntry {
                             payee.computeLockId(Math.min(maxAmount, amount - index * maxAmount), fundingId, hasher)));
         }
         return split;
+    }
+
+    private static LedgerEntry readOwnerOrder(ByteBuffer in) {
+        Bytes32 operationId = Bytes32.readHash(in);
+        Bytes32 signer = Bytes32.readKey(in);
+        int tag = in.get();
+        return switch (tag) {
+            case 48 -> new RecoveryKeyChange(signer, Bytes32.readKey(in), Bytes32.readKey(in));
+            case 49 -> new Recovery(operationId, signer, Bytes32.readKey(in), Bytes32.readKey(in));
+            case 50 -> new ComplianceKeyChange(Bytes32.readKey(in));
+            case 51 -> new FreezeChange(signer, Bytes32.readKey(in), in.get() == 1);
+            default -> throw new IllegalArgumentException("unknown owner order tag " + tag);
+        };
     }
 
     private static LedgerEntry readRelease(ByteBuffer in) {

@@ -12,6 +12,7 @@ import org.signonce.client.Bank;
 import org.signonce.client.bank.BankResult;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OwnerRestriction;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import picocli.CommandLine.Command;
@@ -61,9 +62,25 @@ public final class AccountCommand {
         SigningKey key = KeyFiles.readSigningKey(keyFile);
         try (RegistryClient registry = options.connect()) {
             long available = registry.fetchAccount(key).getAvailableAmount();
-            options.output.printResult(
-                    Map.of("public_key", key.getPublicKey(), "available", available),
-                    "Account %s has %d available".formatted(key.getPublicKey().toChecksummedHex(), available));
+            OwnerRestriction restriction = registry.fetchRestriction(key);
+            String account = key.getPublicKey().toChecksummedHex();
+            if (restriction.isRestricted()) {
+                options.output.printResult(
+                        Map.of(
+                                "public_key",
+                                key.getPublicKey(),
+                                "available",
+                                0,
+                                "blocked",
+                                available,
+                                "restriction",
+                                restriction),
+                        "Account %s has %d blocked: %s".formatted(account, available, restriction.describe()));
+            } else {
+                options.output.printResult(
+                        Map.of("public_key", key.getPublicKey(), "available", available),
+                        "Account %s has %d available".formatted(account, available));
+            }
         }
     }
 

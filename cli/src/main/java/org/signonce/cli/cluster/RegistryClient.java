@@ -12,6 +12,7 @@ import org.signonce.cli.common.CommandException;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.client.Ledger;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.BondDetails;
 import org.signonce.protocol.api.ledger.Decision;
@@ -20,6 +21,7 @@ import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorIdentity;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.OwnerRestriction;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -118,6 +120,10 @@ final class RegistryClient implements AutoCloseable {
                 client.setReaderKey(() -> accountKey).getAccountDetails(accountKey.getPublicKey(), callback));
     }
 
+    OwnerRestriction fetchRestriction(SigningKey key) {
+        return call(callback -> client.setReaderKey(() -> key).getRestriction(key.getPublicKey(), callback));
+    }
+
     AccessPolicyClient getAccessClient() {
         return new AccessPolicyClient(environment, network);
     }
@@ -194,6 +200,12 @@ final class RegistryClient implements AutoCloseable {
 
     /** Returns the error for a refused debit of {@code amount} from the account of {@code payerKey}. */
     CommandException describeDebitRefusal(Outcome outcome, SigningKey payerKey, long amount) {
+        if (outcome == Outcome.UNAUTHORIZED) {
+            OwnerRestriction restriction = fetchRestriction(payerKey);
+            if (restriction.isRestricted()) {
+                throw WalletException.ofRestriction(restriction);
+            }
+        }
         return outcome == Outcome.INSUFFICIENT_FUNDS
                 ? createRefusal(
                         outcome,

@@ -31,10 +31,13 @@ final class RegistryOptions {
     private @Nullable Path issuerKeyFile;
 
     RegistryClient connect() throws IOException {
-        NetworkDirectory network = networkFile != null
+        return new RegistryClient(readNetwork(), output::printProgress);
+    }
+
+    NetworkDirectory readNetwork() throws IOException {
+        return networkFile != null
                 ? NetworkDirectory.read(networkFile)
                 : loadDeployment().readNetworkDirectory();
-        return new RegistryClient(network, output::printProgress);
     }
 
     SigningKey readIssuerKey() throws IOException {

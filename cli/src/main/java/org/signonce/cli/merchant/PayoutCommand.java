@@ -116,8 +116,12 @@ final class PayoutCommand extends ApiCommand {
             throw new CommandException(
                     ExitCode.REFUSED,
                     "payout_incomplete",
-                    "%d of the transfers are not paid, because another debit used the balance; pay them under a new --payout-id"
-                            .formatted(unpaid.size()));
+                    "%d of the transfers are not paid, because %s"
+                            .formatted(
+                                    unpaid.size(),
+                                    unpaid.getFirst().path("status").asText().equals("unauthorized")
+                                            ? "the merchant is frozen or recovered; 'signonce owner show' says which"
+                                            : "another debit used the balance; pay them under a new --payout-id"));
         }
         String detail = payout.path("repeated").asBoolean()
                 ? "An earlier command had started this payout; nothing was paid twice."

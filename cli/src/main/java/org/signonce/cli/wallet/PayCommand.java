@@ -18,12 +18,14 @@ import org.signonce.client.Wallet;
 import org.signonce.client.terminal.Tap;
 import org.signonce.client.terminal.TapResult;
 import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.ledger.OwnerRestriction;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.AtomicFiles;
@@ -175,6 +177,10 @@ final class PayCommand extends WalletSubcommand {
         }
         if (result.refusal() == RefusalCode.CONFLICT) {
             resynchronizeOffsets(wallet);
+            OwnerRestriction restriction = wallet.getBalance().restriction();
+            if (restriction.isRestricted()) {
+                throw WalletException.ofRestriction(restriction);
+            }
         }
         requireAccepted(result);
         printAcceptance(wallet, payment, latencyMillis, /* isResumed= */ false);

@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code wallet} command and its smaller subcommands. */
@@ -45,6 +46,7 @@ import picocli.CommandLine.Spec;
             WalletCommand.Reclaim.class,
             WalletCommand.Restore.class,
             SweepCommand.class,
+            WalletCommand.SetRecoveryKey.class,
         })
 public final class WalletCommand {
     /** The option of the commands that write a key file. */
@@ -134,6 +136,27 @@ public final class WalletCommand {
             PublicKey key = Wallet.readKey(getKeyFile()).getPublicKey();
             output.printResult(
                     Map.of("public_key", key, "checksummed_key", key.toChecksummedHex()), key.toChecksummedHex());
+        }
+    }
+
+    @Command(
+            name = "set-recovery-key",
+            description =
+                    "Register the key, such as the provider's, that may move this wallet's money to a new key. Only that key can replace itself.")
+    @SuppressWarnings("NullAway.Init") // picocli injects the required parameter.
+    static final class SetRecoveryKey extends WalletSubcommand {
+        @Parameters(paramLabel = "KEY", description = "The recovery key, in mixed case.")
+        private String recoveryKey;
+
+        @Override
+        void execute() {
+            PublicKey key = PublicKey.fromChecksummedHex(recoveryKey);
+            try (Wallet wallet = openWallet()) {
+                wallet.setRecoveryKey(key);
+                output.printResult(
+                        Map.of("owner", wallet.getPublicKey(), "recovery_key", key),
+                        "Key %s can recover this wallet".formatted(key.toChecksummedHex()));
+            }
         }
     }
 

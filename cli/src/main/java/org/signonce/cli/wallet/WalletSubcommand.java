@@ -134,8 +134,8 @@ abstract class WalletSubcommand implements Callable<Integer> {
             return signer.get();
         } catch (WalletException exception) {
             boolean lacksFunds = switch (exception.getCode()) {
-                case INSUFFICIENT_FUNDS, FRAGMENTED_FUNDS, AWAITING_RECLAIM -> true;
-                case PAYMENT_ID_REUSED, REFERENCE_REUSED, REFUSED, NO_COMMITTEE, CONSENT_REFUSED -> false;
+                case INSUFFICIENT_FUNDS, FRAGMENTED_FUNDS, AWAITING_RECLAIM, FROZEN -> true;
+                case PAYMENT_ID_REUSED, REFERENCE_REUSED, REFUSED, NO_COMMITTEE, CONSENT_REFUSED, RECOVERED -> false;
             };
             if (!lacksFunds) {
                 throw exception;
@@ -182,6 +182,10 @@ abstract class WalletSubcommand implements Callable<Integer> {
                     lock.reclaimQueued() ? "reclaim queued" : lock.confirmed() ? "confirmed" : "pending");
         }
         StringBuilder text = new StringBuilder(balance.locks().isEmpty() ? totals.toString() : totals + "\n" + locks);
+        if (balance.restriction().isRestricted()) {
+            text.append("%nA further %d is blocked: %s."
+                    .formatted(balance.blocked(), balance.restriction().describe()));
+        }
         if (balance.reserved() > 0) {
             text.append("%nA further %d in the account is reserved for reversals.".formatted(balance.reserved()));
         }

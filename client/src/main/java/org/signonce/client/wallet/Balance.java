@@ -1,6 +1,7 @@
 package org.signonce.client.wallet;
 
 import java.util.List;
+import org.signonce.protocol.api.ledger.OwnerRestriction;
 import org.signonce.protocol.crypto.Hash;
 
 /**
@@ -13,6 +14,8 @@ import org.signonce.protocol.crypto.Hash;
  * @param account the ledger account's available balance, from which locks are funded
  * @param reserved payments to the account that their terminals may still reverse
  * @param owed what merchants owe on reversed payments; it is not part of the funds
+ * @param blocked what a freeze or a recovery keeps from this key: its account, its returns and the unsigned coins of its recalled locks
+ * @param restriction whether the key is frozen or recovered
  * @param waitingRanges why overdue coins of {@code unsettled} have not returned
  * @param waits what the coins of {@code pending}, {@code unsettled} and {@code awaitingReclaim} wait for
  */
@@ -24,6 +27,8 @@ public record Balance(
         long account,
         long reserved,
         long owed,
+        long blocked,
+        OwnerRestriction restriction,
         List<LockSummary> locks,
         List<WaitingRange> waitingRanges,
         List<Wait> waits) {
@@ -39,7 +44,19 @@ public record Balance(
 
     public Balance(
             long spendable, long pending, long unsettled, long awaitingReclaim, long account, List<LockSummary> locks) {
-        this(spendable, pending, unsettled, awaitingReclaim, account, 0, 0, locks, List.of(), List.of());
+        this(
+                spendable,
+                pending,
+                unsettled,
+                awaitingReclaim,
+                account,
+                0,
+                0,
+                0,
+                OwnerRestriction.NONE,
+                locks,
+                List.of(),
+                List.of());
     }
 
     public long sumWaits(Wait.Reason reason) {

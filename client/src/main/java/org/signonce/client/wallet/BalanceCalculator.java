@@ -21,6 +21,7 @@ final class BalanceCalculator {
     private final Map<Wait.Reason, Long> endTimesByReason = new EnumMap<>(Wait.Reason.class);
     private final List<WaitingRange> waitingRanges = new ArrayList<>();
     private long spendable;
+    private long blocked;
 
     private BalanceCalculator(WalletContext context) {
         this.state = context.store().state;
@@ -37,22 +38,29 @@ final class BalanceCalculator {
     private Balance countFunds() {
         countSpends();
         state.locks.values().forEach(this::countLock);
-        state.returnBalances.values().forEach(amount -> addWait(Wait.Reason.NEW_LOCK, amount, UNKNOWN_TIME));
+        boolean isRestricted = state.restriction.isRestricted();
+        long returnedAmount = state.returnBalances.values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        addWait(Wait.Reason.NEW_LOCK, isRestricted ? 0 : returnedAmount, UNKNOWN_TIME);
         long topUpAmount = state.fundings.values().stream()
                 .filter(funding -> funding.operation() instanceof Operation.FundLocks)
                 .flatMap(funding -> funding.getFundedLocks(state.networkId).stream())
                 .mapToLong(Lock::amount)
                 .sum();
         long reclaimInTransit = Math.max(0, state.relockAmount - state.accountBalance) + state.withdrawnAmount;
+        long accountAmount = Math.max(0, state.accountBalance - topUpAmount);
         addWait(Wait.Reason.CONFIRMATION, topUpAmount + state.incomingAmount + reclaimInTransit, UNKNOWN_TIME);
         return new Balance(
                 spendable,
                 getAmount(Wait.Reason.NEW_LOCK) + getAmount(Wait.Reason.CONFIRMATION) + getAmount(Wait.Reason.OFFSETS),
                 getAmount(Wait.Reason.SETTLEMENT) + getAmount(Wait.Reason.DEFERRED_TAP),
                 getAmount(Wait.Reason.FALLBACK_TIME),
-                Math.max(0, state.accountBalance - topUpAmount),
+                isRestricted ? 0 : accountAmount,
                 state.reservedAmount,
                 state.owedAmount,
+                isRestricted ? blocked + returnedAmount + accountAmount : 0,
+                state.restriction,
                 state.locks.values().stream().map(BalanceCalculator::summarize).toList(),
                 List.copyOf(waitingRanges),
                 amountsByReason.keySet().stream().map(this::createWait).toList());
@@ -99,7 +107,9 @@ final class BalanceCalculator {
             return;
         }
         addWait(Wait.Reason.SETTLEMENT, untrackedAmount, UNKNOWN_TIME);
-        if (held.isReady()) {
+        if (state.isRecalled(held)) {
+            blocked += amount;
+        } else if (held.isReady()) {
             spendable += amount;
         } else if (held.isAwaitingInstantProof()) {
             addWait(Wait.Reason.NEW_LOCK, amount, UNKNOWN_TIME);

@@ -16,6 +16,7 @@ import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.LockStatus;
+import org.signonce.protocol.api.ledger.OwnerRestriction;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.SpendDetails;
@@ -64,8 +65,13 @@ final class LedgerReader {
         CompletableFuture<Void> lockLimit = Futures.<LockLimit>call(
                         callback -> ledger.getLockLimit(partition, callback))
                 .thenAccept(limit -> state.lockLimit = limit);
-        return CompletableFuture.allOf(time, readRegistry(partition), readDebts(), lockLimit)
+        return CompletableFuture.allOf(time, readRegistry(partition), readDebts(), readRestriction(), lockLimit)
                 .thenCompose(_ -> readFunds(1));
+    }
+
+    private CompletableFuture<?> readRestriction() {
+        return Futures.<OwnerRestriction>call(callback -> ledger.getRestriction(state.owner, callback))
+                .thenAccept(restriction -> state.restriction = restriction);
     }
 
     /** A partition that does not answer keeps its last amount, because a debt is not part of the funds. */

@@ -43,6 +43,9 @@ record LockMaintainer(
      */
     CompletableFuture<Boolean> maintainLocks() {
         WalletState state = context.store().state;
+        if (state.restriction.isRestricted()) {
+            return CompletableFuture.completedFuture(false);
+        }
         long timeMillis = context.store().clock.ledgerTimeMillis();
         var reclaims = refresher.runTask(() -> funder.queueReclaims(state.locks.values().stream()
                 .filter(held -> held.isWithdrawn || context.schedule().isDueForRenewal(held.lock, timeMillis))
@@ -64,6 +67,9 @@ record LockMaintainer(
     boolean hasWork() {
         WalletState state = context.store().state;
         RenewalPlanner planner = new RenewalPlanner(state, context.schedule(), context.committees());
+        if (state.restriction.isRestricted()) {
+            return false;
+        }
         return getTopUpAmount() > 0
                 || finder.findBestCommittee()
                         .filter(committeeId -> !planner.planStep(

@@ -75,6 +75,7 @@ final class Redeemer {
     private CompletableFuture<Void> gatherFunds(Operation.Redeem redemption, long deadlineMillis) {
         long amount = redemption.amount();
         return maintenance.synchronize().thenCompose(_ -> {
+            state.requireUnrestricted();
             Balance balance = BalanceCalculator.computeBalance(context);
             if (balance.account() >= amount) {
                 return CompletableFuture.completedFuture(null);

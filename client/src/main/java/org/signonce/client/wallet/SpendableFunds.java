@@ -100,6 +100,7 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
         WalletState state = context.store().state;
         return state.locks.values().stream()
                 .filter(held -> held.isReady()
+                        && !state.isRecalled(held)
                         && held.getUnsignedAmount() > 0
                         && context.schedule().isSpendable(held.lock, timeMillis))
                 .sorted(Comparator.comparingLong(
@@ -121,6 +122,9 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
                     WalletException.Code.FRAGMENTED_FUNDS,
                     "the wallet has %d, but must merge its funds before it can pay %d at once; go online and synchronize it"
                             .formatted(balance.spendable(), amount));
+        }
+        if (balance.restriction().isRestricted()) {
+            return WalletException.ofRestriction(balance.restriction());
         }
         StringJoiner message = new StringJoiner("; ");
         message.add("the wallet can pay %d now, which is less than %d".formatted(balance.spendable(), amount));

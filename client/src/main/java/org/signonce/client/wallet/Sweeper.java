@@ -37,6 +37,7 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
     }
 
     private CompletableFuture<Sweep> runRounds(PublicKey recipient, long earlierAmount, int remainingRounds) {
+        context.store().state.requireUnrestricted();
         return moveFunds(recipient)
                 .thenCompose(firstAmount -> maintenance
                         .synchronize()
@@ -78,7 +79,7 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
     private long sumFunds() {
         Balance balance = BalanceCalculator.computeBalance(context);
         long waitingAmount = balance.waits().stream().mapToLong(Wait::amount).sum();
-        return balance.spendable() + balance.account() + balance.reserved() + waitingAmount;
+        return balance.spendable() + balance.account() + balance.blocked() + balance.reserved() + waitingAmount;
     }
 
     /**

@@ -232,7 +232,13 @@ final class TransferService {
                         .orElseGet(() -> resolveRequest(spend, /* hasFailed= */ true))));
     }
 
-    private static WalletException createFailure(Spend spend) {
+    private WalletException createFailure(Spend spend) {
+        if (state.restriction.isRestricted()) {
+            WalletException refusal = WalletException.ofRestriction(state.restriction);
+            return new WalletException(
+                    refusal.getCode(),
+                    "transfer %s has failed and cost nothing: %s".formatted(spend.id(), refusal.getMessage()));
+        }
         return new WalletException(
                 WalletException.Code.REFUSED,
                 "transfer %s has failed and cost nothing; send it again as a new request".formatted(spend.id()));

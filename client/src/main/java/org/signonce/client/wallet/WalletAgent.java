@@ -16,6 +16,8 @@ import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.ledger.BankReference;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.OwnerStatus;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.deferred.OfflinePayment;
@@ -234,6 +236,27 @@ public final class WalletAgent {
         });
     }
 
+    /** Registers the key that may move this wallet's money to a new key. Only that key can replace itself. */
+    public CompletableFuture<Void> setRecoveryKey(PublicKey recoveryKey) {
+        return new OwnerOrders(context.ledger(), context.key())
+                .setRecoveryKey(List.of(state.owner), recoveryKey)
+                .thenAccept(decisions -> {
+                    Outcome outcome = decisions.getFirst().outcome();
+                    if (outcome.isRefusal()) {
+                        throw new WalletException(
+                                outcome == Outcome.OWNER_FROZEN
+                                        ? WalletException.Code.FROZEN
+                                        : WalletException.Code.REFUSED,
+                                OwnerOrders.describeRefusal(outcome));
+                    }
+                });
+    }
+
+    /** Reads the wallet's recovery key, its restriction and the network's compliance key from the ledger. */
+    public CompletableFuture<OwnerStatus> fetchStatus() {
+        return new OwnerOrders(context.ledger(), context.key()).fetchStatus(state.owner);
+    }
+
     /** Waits for a batch or for funds that the last refresh has not seen, then refreshes. */
     public CompletableFuture<Balance> refreshAfterNextBatch() {
         return refresher.awaitLedgerChange().thenCompose(_ -> refresh());
@@ -301,6 +324,7 @@ public final class WalletAgent {
                         .thenApply(committeeId -> context.schedule()
                                 .createTerms(state.owner, committeeId, store.clock.ledgerTimeMillis()))
                         .thenCompose(terms -> {
+                            state.requireUnrestricted();
                             requests.validateNewKey(requestKey);
                             return funder.fundLock(terms, amount, requestKey, nonce);
                         }));

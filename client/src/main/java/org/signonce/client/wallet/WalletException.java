@@ -1,5 +1,7 @@
 package org.signonce.client.wallet;
 
+import org.signonce.protocol.api.ledger.OwnerRestriction;
+
 /** A wallet operation that was refused and moved no value. */
 public final class WalletException extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -21,7 +23,11 @@ public final class WalletException extends RuntimeException {
         /** The wallet gives no consent to this offline invoice: its settings forbid any, or no lock with the funds lasts long enough. */
         CONSENT_REFUSED,
         /** The bank reference has redeemed another amount. */
-        REFERENCE_REUSED
+        REFERENCE_REUSED,
+        /** The network's compliance key has frozen the wallet. Its money stays, and can pay again after an unfreeze and a refresh. */
+        FROZEN,
+        /** The wallet's recovery key has moved its money to another key. This key never pays again. */
+        RECOVERED
     }
 
     private final Code code;
@@ -33,5 +39,10 @@ public final class WalletException extends RuntimeException {
 
     public Code getCode() {
         return code;
+    }
+
+    /** Returns the refusal of a wallet under {@code restriction}, which must be restricted. */
+    public static WalletException ofRestriction(OwnerRestriction restriction) {
+        return new WalletException(restriction.isRecovered() ? Code.RECOVERED : Code.FROZEN, restriction.describe());
     }
 }

@@ -18,6 +18,7 @@ import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LockLimit;
+import org.signonce.protocol.api.ledger.OwnerRestriction;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
@@ -55,6 +56,9 @@ final class WalletState implements Encodable {
     long incomingAmount;
 
     long owedAmount;
+    /** As of the last refresh. */
+    OwnerRestriction restriction = OwnerRestriction.NONE;
+
     /** The ranges whose release was ordered, by the time of the last attempt. */
     final SequencedMap<Input, WaitingRange.Reason> waitingRanges = new LinkedHashMap<>();
 
@@ -139,6 +143,9 @@ final class WalletState implements Encodable {
         if (version >= 6) {
             state.nextTransferHeight = reader.readVarint();
         }
+        if (version >= 7) {
+            state.restriction = OwnerRestriction.readFrom(reader);
+        }
         return state;
     }
 
@@ -175,7 +182,7 @@ final class WalletState implements Encodable {
         writeCommitteeValues(writer, returnBalances);
         writer.writeVarint(relockAmount).writeVarint(relockTimeMillis);
         writer.writeVarint(withdrawnAmount).writeVarint(withdrawalHeight).writeBoolean(lacksEarlierTransfers);
-        writer.writeVarint(nextTransferHeight);
+        writer.writeVarint(nextTransferHeight).write(restriction);
     }
 
     /** Applies an offset that the ledger or the guarantors report. Coins above the wallet's own may have paid any request. */
@@ -184,6 +191,17 @@ final class WalletState implements Encodable {
             held.advanceTo(offset);
             held.offsetSuspect = true;
             recordForeignOffset();
+        }
+    }
+
+    /** Returns whether the ledger is recalling {@code held}. A lock without a proof is new, so a freeze covers it. */
+    boolean isRecalled(HeldLock held) {
+        return restriction.coversLock(held.proof == null ? Long.MAX_VALUE : held.proof.getCreationHeight());
+    }
+
+    void requireUnrestricted() {
+        if (restriction.isRestricted()) {
+            throw WalletException.ofRestriction(restriction);
         }
     }
 

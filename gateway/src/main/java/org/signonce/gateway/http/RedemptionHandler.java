@@ -76,7 +76,7 @@ record RedemptionHandler(NetworkParameters parameters, LedgerClient ledger, Merc
         } else {
             Consumer<String> onMessage = message -> exchange.sendError(new ApiError(
                     409,
-                    outcome.getExternalName(),
+                    outcome == Outcome.UNAUTHORIZED ? "account_restricted" : outcome.getExternalName(),
                     "nothing was redeemed: %s. This signed request stays refused".formatted(message),
                     outcome == Outcome.REFERENCE_REUSED ? "reference" : "amount",
                     false));

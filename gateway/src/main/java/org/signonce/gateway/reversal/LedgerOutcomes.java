@@ -63,6 +63,9 @@ public final class LedgerOutcomes {
                     UNKNOWN_MINTER,
                     IRREVERSIBLE,
                     BOND_FROZEN,
+                    NO_RECOVERY_KEY,
+                    OWNER_FROZEN,
+                    ALREADY_RECOVERED,
                     INVALID_EVIDENCE -> UNAVAILABLE;
         };
     }

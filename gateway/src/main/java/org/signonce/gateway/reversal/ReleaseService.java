@@ -15,6 +15,7 @@ import org.signonce.gateway.admission.FairShareLimiter;
 import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.gateway.ReleaseOutcome;
+import org.signonce.protocol.api.guarantor.LockRecall;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.runtime.Environment;
@@ -51,6 +52,10 @@ public final class ReleaseService {
     // An operator that is not upgraded refuses a whole call that holds a suffix, so suffixes have their own rounds.
     private final RequestQueue completionSuffixes = new RequestQueue(/* isForReversals= */ true);
     private final RequestQueue orderSuffixes = new RequestQueue(/* isForReversals= */ false);
+
+    // The same holds for recalls. Their own queues also keep wallets' orders from delaying them.
+    private final RequestQueue recalls = new RequestQueue(/* isForReversals= */ false);
+    private final RequestQueue recallSuffixes = new RequestQueue(/* isForReversals= */ false);
 
     private record QueuedItem(ReleaseRound.Item item, long deadlineMillis) {}
 
@@ -95,6 +100,17 @@ public final class ReleaseService {
                 callback);
     }
 
+    /** Passes the outcome to {@code callback}, possibly inside the call. */
+    void releaseRecalledLock(LockRecall recall, Consumer<ReleaseOutcome> callback) {
+        releaseRanges(
+                recalls,
+                recallSuffixes,
+                MAX_STATEMENTS_PER_RANGE,
+                recall.getOwner(),
+                recall,
+                result -> callback.accept(result.outcome()));
+    }
+
     /** Runs {@code request}, and then its suffixes. The outcome is {@code UNAVAILABLE} if that of any suffix is. */
     private static void releaseRanges(
             RequestQueue queue,
@@ -123,7 +139,7 @@ public final class ReleaseService {
         });
     }
 
-    /** Clients take turns. A client is a connection, or the payee of a reversed payment. */
+    /** Clients take turns. A client is a connection, the payee of a reversed payment, or the owner of a recalled lock. */
     private final class RequestQueue {
         private final FairShareLimiter<Object> openRequests = new FairShareLimiter<>();
         private final RoundRobinQueue<Object, QueuedItem> queue = new RoundRobinQueue<>();

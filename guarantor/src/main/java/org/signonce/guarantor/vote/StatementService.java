@@ -158,16 +158,14 @@ public final class StatementService {
                 || follower.getSuspendedCommittees(primary).test(request.getCommitteeId())) {
             return RefusalCode.UNAVAILABLE;
         }
-        long[] lockNumbers = request.listLocks().stream()
-                .mapToLong(lock -> lock.proof().getLockNumber())
-                .toArray();
+        long[] lockNumbers =
+                request.listLockNumbers().stream().mapToLong(Long::longValue).toArray();
         RefusalCode refusal = admission.checkShard(
                 primary.getConfiguration(), request.computePartitionKey(parameters.networkId()), lockNumbers);
         if (refusal != null) {
             return refusal;
         }
-        if (request.listLocks().stream()
-                .anyMatch(lock -> admission.isExpired(lock.lock().fallbackTimeMillis()))) {
+        if (request.listLocks().stream().anyMatch(lock -> admission.isExpired(lock.fallbackTimeMillis()))) {
             return RefusalCode.LOCK_EXPIRED;
         }
         return admission.isAnyLockClosed(lockNumbers) ? RefusalCode.CONFLICT : null;
@@ -181,7 +179,7 @@ public final class StatementService {
             Input input = request.listRanges().get(index);
             var range = new SpendRecord.Range(
                     LockKey.of(partitionKey, input.lockId()),
-                    request.listLocks().get(index).lock().fallbackTimeMillis(),
+                    request.listLocks().get(index).fallbackTimeMillis(),
                     input.offset(),
                     input.end());
             List<Statement.Entry> entries = ReleasedRecords.listEntries(table, range);

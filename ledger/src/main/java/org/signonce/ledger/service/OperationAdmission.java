@@ -4,9 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DiskSpace;
 import org.signonce.ledger.state.query.PartitionView;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Endorsement;
 import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.Operation;
@@ -35,13 +37,20 @@ final class OperationAdmission {
 
     private final Environment environment;
     private final Partition partition;
+    private final RecallActivation recalls;
     private final DiskSpace diskSpace;
     private final long maxMerchantAccounts;
     private final SequencedSet<Approval> approvals = new LinkedHashSet<>();
     private long budgetBytes = BURST_BYTES;
     private long refillMillis;
 
-    OperationAdmission(Environment environment, Partition partition, DiskSpace diskSpace, long maxMerchantAccounts) {
+    OperationAdmission(
+            Environment environment,
+            Partition partition,
+            RecallActivation recalls,
+            DiskSpace diskSpace,
+            long maxMerchantAccounts) {
+        this.recalls = recalls;
         this.environment = environment;
         this.partition = partition;
         this.diskSpace = diskSpace;
@@ -70,6 +79,10 @@ final class OperationAdmission {
     /** Charges {@code operations} to the budget and returns null, or returns why they have to wait. */
     @Nullable
     String admitOperations(List<SignedOperation> operations, int submissionBytes, boolean isFromAcquirer) {
+        String delayReason = recalls.findDelayReason(operations);
+        if (delayReason != null) {
+            return delayReason;
+        }
         PartitionView view = partition.getView();
         boolean isApproved = operations.size() == 1
                 && operations.getFirst().operation() instanceof Operation.RegisterReversalKey(PublicKey key)
@@ -93,6 +106,15 @@ final class OperationAdmission {
                 ? null
                 : "the ledger has no space at present for operations of keys without money"
                         + describeRemedy(unfunded.getFirst());
+    }
+
+    /** Charges the refused owner orders to the budget. A valid order is exempt, so a thief cannot delay a recovery by using it up. */
+    boolean admitRefusals(List<SignedOperation> operations, List<Decision> decisions) {
+        long refusalCount = IntStream.range(0, operations.size())
+                .filter(index -> operations.get(index).operation() instanceof Operation.OwnerOrder
+                        && decisions.get(index).outcome().isRefusal())
+                .count();
+        return refusalCount == 0 || tryCharge(2L * RECORD_BYTES * refusalCount);
     }
 
     private boolean tryCharge(long byteCount) {

@@ -16,10 +16,14 @@ import org.signonce.runtime.rpc.CallResult;
 
 /** Runs verified operations, and the commands that complete their decisions before a receipt shows them. */
 record OperationService(Partition partition) {
-    /** Fails as a whole, and changes nothing, if a transfer belongs to a refused payout. */
+    /**
+     * Fails as a whole, and changes nothing, if a transfer belongs to a refused payout. Anyone can cause the refusal of an owner order, so
+     * that is stored and answered only if {@code admission} has space for it.
+     */
     void runOperations(
             Command.RunOperations command,
             boolean isFromAcquirer,
+            OperationAdmission admission,
             ReadSet readSet,
             Consumer<CallResult<List<Decision>>> callback) {
         Supplier<List<Decision>> execution = partition.prepareExecution(command);
@@ -29,7 +33,7 @@ record OperationService(Partition partition) {
                         ? new CallResult.Failure<>(
                                 ErrorCode.FAILED_PRECONDITION,
                                 "a transfer has the nonce of a payout that was refused, or that has other transfers")
-                        : new CallResult.Success<>(completeDecisions(command, execution.get(), isFromAcquirer)),
+                        : completeDecisions(command, execution.get(), isFromAcquirer, admission),
                 CallResult.forwardFailure(callback, callback));
     }
 
@@ -68,9 +72,13 @@ record OperationService(Partition partition) {
     }
 
     /** A gateway reverses only a spend that its owner has signed, so it may learn that the spend exceeds a lock. */
-    private List<Decision> completeDecisions(
-            Command.RunOperations command, List<Decision> applied, boolean isFromAcquirer) {
+    private CallResult<List<Decision>> completeDecisions(
+            Command.RunOperations command,
+            List<Decision> applied,
+            boolean isFromAcquirer,
+            OperationAdmission admission) {
         List<Decision> decisions = new ArrayList<>(applied);
+
         for (int index = 0; index < decisions.size(); index++) {
             if (!(command.operations().get(index).operation() instanceof Operation.Reverse reverse)) {
                 continue;
@@ -85,6 +93,10 @@ record OperationService(Partition partition) {
                                 .getFirst());
             }
         }
-        return recordRefusals(command.operations(), decisions);
+        return admission.admitRefusals(command.operations(), decisions)
+                ? new CallResult.Success<>(recordRefusals(command.operations(), decisions))
+                : new CallResult.Failure<>(
+                        ErrorCode.UNAVAILABLE,
+                        "an order is refused, and the ledger has no space at present to store that; check its keys");
     }
 }

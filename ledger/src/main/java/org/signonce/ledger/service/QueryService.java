@@ -30,6 +30,7 @@ import org.signonce.protocol.api.ledger.MovementPage;
 import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
+import org.signonce.protocol.api.ledger.OwnerMethods;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Registry;
@@ -132,6 +133,9 @@ public final class QueryService {
         serve(
                 LedgerMethods.GET_EARLY_REVERSALS,
                 request -> new CallResult.Success<>(partition.getState().getEarlyReversals(request)));
+        serve(
+                OwnerMethods.GET_OWNER_STATUS,
+                owner -> new CallResult.Success<>(partition.getState().getOwnerStatus(owner)));
         serve(LedgerMethods.GET_BATCH, this::getBatch);
         serve(
                 LedgerMethods.GET_LOCK,

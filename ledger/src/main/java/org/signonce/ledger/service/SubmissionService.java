@@ -104,9 +104,11 @@ public final class SubmissionService {
             Partition partition,
             SubmissionQueue queue,
             SettlementFeedService settlementFeed,
+            RecallService recalls,
             DiskSpace diskSpace,
             long maxMerchantAccounts) {
-        admission = new OperationAdmission(environment, partition, diskSpace, maxMerchantAccounts);
+        admission =
+                new OperationAdmission(environment, partition, recalls.getActivation(), diskSpace, maxMerchantAccounts);
         this.diskSpace = diskSpace;
         this.environment = environment;
         this.partition = partition;
@@ -446,7 +448,7 @@ public final class SubmissionService {
                 String refusal = admission.admitOperations(
                         run.operations(), submission.bytes().length, submission.isFromAcquirer());
                 if (refusal == null) {
-                    operationService.runOperations(run, submission.isFromAcquirer(), readSet, callback);
+                    operationService.runOperations(run, submission.isFromAcquirer(), admission, readSet, callback);
                 } else {
                     callback.accept(new CallResult.Failure<>(ErrorCode.UNAVAILABLE, refusal));
                 }

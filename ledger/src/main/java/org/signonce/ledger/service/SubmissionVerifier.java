@@ -139,6 +139,10 @@ final class SubmissionVerifier {
             } else if (operations.get(index).operation() instanceof Operation.RegisterTransfer registration
                     && !isAuthorized(operations.get(index).signer(), registration)) {
                 refusals[index] = Outcome.UNAUTHORIZED;
+            } else if (operations.get(index).operation() instanceof Operation.SetRecoveryKey order
+                    && order.signerLock() != null
+                    && !isLockOf(operations.get(index).signer(), order.signerLock())) {
+                refusals[index] = Outcome.UNKNOWN_LOCK;
             } else if (!isVersion2Scheduled
                     && requiresVersion2(operations.get(index).operation())) {
                 refusals[index] = Outcome.INVALID_TERMS;
@@ -156,9 +160,11 @@ final class SubmissionVerifier {
 
     /** The lock may be in another partition, so its proof stands for it. */
     private boolean isAuthorized(PublicKey signer, Operation.RegisterTransfer registration) {
-        ProvenLock proven = registration.lock();
-        return signer.equals(registration.spend().owner())
-                && signer.equals(proven.lock().owner())
+        return signer.equals(registration.spend().owner()) && isLockOf(signer, registration.lock());
+    }
+
+    private boolean isLockOf(PublicKey signer, ProvenLock proven) {
+        return signer.equals(proven.lock().owner())
                 && validator.verifyLockProof(proven.lock().computeId(networkId), proven.proof());
     }
 
@@ -221,6 +227,7 @@ final class SubmissionVerifier {
                     Operation.AddNote _,
                     Operation.RegisterTransfer _,
                     Operation.PostBond _,
+                    Operation.OwnerOrder _,
                     Operation.ReleaseBond _,
                     Operation.RegisterReversalKey _,
                     Operation.RegisterAcquirer _,

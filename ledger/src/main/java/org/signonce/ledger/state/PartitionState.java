@@ -22,11 +22,14 @@ import org.signonce.ledger.state.data.PartitionData;
 import org.signonce.ledger.state.data.RegisteredTransfers;
 import org.signonce.ledger.state.hold.Holds;
 import org.signonce.ledger.state.lock.AdvanceQueue;
+import org.signonce.ledger.state.lock.RecalledLocks;
 import org.signonce.ledger.state.operation.FinalRefusals;
 import org.signonce.ledger.state.operation.OperationRunner;
+import org.signonce.ledger.state.operation.OwnerOperations;
 import org.signonce.ledger.state.operation.PolicyPublisher;
 import org.signonce.ledger.state.operation.Settlement;
 import org.signonce.ledger.state.operation.UnfundedOperations;
+import org.signonce.ledger.state.query.OwnerQueries;
 import org.signonce.ledger.state.query.PartitionView;
 import org.signonce.ledger.state.reversal.EarlyReversalScanner;
 import org.signonce.ledger.state.reversal.ReleasedTaps;
@@ -50,6 +53,7 @@ import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.OwnerStatus;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
@@ -85,6 +89,7 @@ public final class PartitionState {
     private final Releases releases;
     private final ReturnChecks returnChecks;
     private final Holds holds;
+    private final OwnerOperations owners;
     private final FinalRefusals refusals;
     private final PolicyPublisher policy;
     private final RulesMigration migration;
@@ -102,6 +107,7 @@ public final class PartitionState {
         reversals = new Reversals(parameters.networkId(), data, holds);
         releases = new Releases(data);
         returnChecks = new ReturnChecks(data);
+        owners = new OwnerOperations(data);
         refusals = new FinalRefusals(parameters, data, reversals);
         policy = new PolicyPublisher(data);
         migration = new RulesMigration(parameters.networkId(), data, history);
@@ -135,6 +141,14 @@ public final class PartitionState {
         return returnChecks;
     }
 
+    public RecalledLocks getRecalledLocks() {
+        return data.recalledLocks();
+    }
+
+    public OwnerStatus getOwnerStatus(PublicKey owner) {
+        return new OwnerQueries(setup, data).getStatus(owner);
+    }
+
     public VoidedSpends getVoidedSpends() {
         return data.voidedSpends();
     }
@@ -165,6 +179,7 @@ public final class PartitionState {
                 || operation instanceof Operation.SetLockLimit
                 || operation instanceof Operation.OperatorKeyChange
                 || operation instanceof Operation.ReverseSigned
+                || operation instanceof Operation.OwnerOrder
                 || operation instanceof Operation.RegisterTransfer) {
             return !data.batch().isVersion5();
         }
@@ -285,6 +300,7 @@ public final class PartitionState {
         data.batch().flushEntries();
         List<PublicKey> fundedOwners = List.copyOf(data.fundedOwners());
         data.fundedOwners().clear();
+        fundedOwners.forEach(data.restrictions()::markFunded);
         return new Result(run.decisions, run.hasChanged || history.getSizeBytes() != initialHistoryBytes, fundedOwners);
     }
 
@@ -355,6 +371,8 @@ public final class PartitionState {
             supply.saveBankState(writer);
             writer.write(data.registry().getLockLimit());
             data.registry().getIdentities().save(writer);
+            data.restrictions().save(writer);
+            data.recalledLocks().save(writer);
         }
     }
 
@@ -383,6 +401,8 @@ public final class PartitionState {
             supply.restoreBankState(reader);
             data.registry().setLockLimit(LockLimit.readFrom(reader));
             data.registry().getIdentities().restore(reader);
+            data.restrictions().restore(reader);
+            data.recalledLocks().restore(reader);
         }
     }
 
@@ -438,6 +458,8 @@ public final class PartitionState {
             policy.refreshPolicy();
         }
         returnChecks.clear();
+        owners.sweepRecoveredOwners();
+        data.recalledLocks().removeClosedLocks();
         OpenBatch.Closure closure = data.batch().close();
         // The constructor of Totals checks that value is conserved.
         Totals totals = new Totals(
@@ -521,6 +543,11 @@ public final class PartitionState {
             case Credit.AcquirerChange change -> {
                 if (!isCoordinator()) {
                     data.acquirers().apply(change, getClosedHeight());
+                }
+            }
+            case Credit.OwnerOrder order -> {
+                if (!isCoordinator()) {
+                    owners.applyOrder(order, getClosedHeight());
                 }
             }
             case Credit.Registration registration -> data.registry().apply(registration, getClosedHeight());

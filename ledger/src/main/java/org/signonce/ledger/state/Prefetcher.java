@@ -21,6 +21,7 @@ import org.signonce.ledger.state.data.RegisteredTransfers;
 import org.signonce.ledger.state.hold.Holds;
 import org.signonce.ledger.state.lock.LockEntry;
 import org.signonce.ledger.state.lock.SpendHistory;
+import org.signonce.ledger.state.operation.OwnerOperations;
 import org.signonce.ledger.state.reversal.Releases;
 import org.signonce.ledger.state.reversal.Reversals;
 import org.signonce.ledger.state.spend.SpendAnnotation;
@@ -161,6 +162,8 @@ final class Prefetcher {
             case Operation.Mint mint -> supplyLog.findMint(mint.reference());
             case Operation.Redeem redemption ->
                 supplyLog.findRedemption(new RedemptionQuery(signed.signer(), redemption.reference()));
+            case Operation.SetRecoveryKey order -> new OwnerOperations(data).findRecoveryKey(order.owner());
+            case Operation.RecoverOwner order -> new OwnerOperations(data).findRecoveryKey(order.owner());
             case Operation.AddNote note -> new Notes(networkId, data).prefetchNote(note);
             case Operation.RegisterTransfer registration ->
                 new RegisteredTransfers(networkId, index).findFirstTransfer(registration.spend());

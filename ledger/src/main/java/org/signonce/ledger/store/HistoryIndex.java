@@ -33,6 +33,7 @@ public final class HistoryIndex {
         REGISTERED_TRANSFER(31),
         SUPPLY_CHANGE(40),
         CLOSED_HOLD(28),
+        RECOVERY_KEY(50),
         EVIDENCE(4),
         REFUND(5),
         CLAIMED_INPUT(7),

@@ -2,6 +2,7 @@ package org.signonce.protocol.access;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -32,6 +33,8 @@ import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.NoteQuery;
 import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
+import org.signonce.protocol.api.ledger.OwnerMethods;
+import org.signonce.protocol.api.ledger.OwnerStatus;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.api.ledger.PaymentQuery;
 import org.signonce.protocol.api.ledger.RedemptionQuery;
@@ -77,6 +80,10 @@ public final class AccessTable {
     /** {@link #filterLock} hides the locks of other owners. */
     private static final Audience<Object> LOCK_OWNER =
             new Audience<>("owner", (principal, _) -> principal.hasKeyProof());
+
+    /** {@link #filterOwnerStatus} hides the status from other keys. */
+    private static final Audience<Object> OWNER_AUTHORITY = new Audience<>(
+            "owner, its acquirer, its recovery key, compliance key", (principal, _) -> principal.hasKeyProof());
 
     private static final Audience<Object> FOLLOWING_OPERATOR = new Audience<>(
             "operator of a committee with 2k-n below 3",
@@ -203,6 +210,12 @@ public final class AccessTable {
                     restrictToHolder(LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, ReversalKeyQuery::reversalKey),
                     define(ReturnMethods.TAKE_VOIDED_SPENDS, Kind.PRIVILEGED, REVERSAL_KEY_HOLDER),
                     define(LedgerMethods.GET_ACQUIRER, Kind.OPEN, ANYONE),
+                    define(OwnerMethods.TAKE_RECALLS, Kind.PRIVILEGED, ACQUIRER),
+                    new AccessRule<>(
+                            OwnerMethods.GET_OWNER_STATUS,
+                            Kind.PRIVATE,
+                            List.of(OWNER_AUTHORITY, AUDITOR),
+                            AccessTable::filterOwnerStatus),
                     restrict(LedgerMethods.GET_EARLY_REVERSALS, List.of(ACQUIRER, AUDITOR)),
                     restrict(LedgerMethods.GET_CLOSED_LOCK_NUMBERS, List.of(LOCK_OPERATOR, AUDITOR)),
                     restrict(SpendFeedMethods.READ_SPEND_FEED, List.of(NAMED_OPERATOR, AUDITOR)),
@@ -305,6 +318,16 @@ public final class AccessTable {
         }
         return principal.isAcquirer()
                 ? new LockStatus(status.lock(), status.proof(), IntervalSet.EMPTY, LockStatus.State.OPEN, 0)
+                : null;
+    }
+
+    private static @Nullable OwnerStatus filterOwnerStatus(Principal principal, OwnerStatus status) {
+        return principal.isAuditor()
+                        || principal.isAcquirerOf(status.owner())
+                        || Stream.of(status.owner(), status.recoveryKey(), status.complianceKey())
+                                .filter(Objects::nonNull)
+                                .anyMatch(principal::holdsKey)
+                ? status
                 : null;
     }
 }

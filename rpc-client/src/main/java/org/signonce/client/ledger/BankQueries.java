@@ -62,6 +62,8 @@ public final class BankQueries {
                     BankMethods.GET_REDEMPTION,
                     new RedemptionQuery(account, redemption.reference()),
                     result -> callback.accept(result.map(first -> describeReuse(first, redemption))));
+        } else if (refusal == Outcome.UNAUTHORIZED) {
+            callback.accept(new CallResult.Success<>("the account's key is frozen or recovered"));
         } else if (refusal == Outcome.INSUFFICIENT_FUNDS) {
             caller.call(
                     routing.getAccountPartition(account),

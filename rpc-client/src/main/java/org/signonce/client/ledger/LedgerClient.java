@@ -18,6 +18,7 @@ import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.guarantor.LockRecall;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.AcquirerStatus;
@@ -47,6 +48,9 @@ import org.signonce.protocol.api.ledger.OperatorIdentity;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
+import org.signonce.protocol.api.ledger.OwnerMethods;
+import org.signonce.protocol.api.ledger.OwnerRestriction;
+import org.signonce.protocol.api.ledger.OwnerStatus;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Receipt;
@@ -481,15 +485,7 @@ public final class LedgerClient {
 
     /** A ledger of release 0.4.0 lacks the method, and has no limit. */
     public void getLockLimit(int partition, Consumer<CallResult<LockLimit>> callback) {
-        caller.callOnce(partition, LockLimit.GET_LOCK_LIMIT, Empty.INSTANCE, TIME_QUERY_TIMEOUT, result -> {
-            if (!(result instanceof CallResult.Failure<LockLimit> failure)) {
-                callback.accept(result);
-            } else if (failure.code() == ErrorCode.UNKNOWN_METHOD) {
-                callback.accept(new CallResult.Success<>(LockLimit.NONE));
-            } else {
-                caller.call(partition, LockLimit.GET_LOCK_LIMIT, Empty.INSTANCE, callback);
-            }
-        });
+        caller.callIfSupported(partition, LockLimit.GET_LOCK_LIMIT, Empty.INSTANCE, LockLimit.NONE, callback);
     }
 
     public void getBondDetails(PublicKey operator, Consumer<CallResult<BondDetails>> callback) {
@@ -550,6 +546,31 @@ public final class LedgerClient {
 
     public BankQueries getBankQueries() {
         return new BankQueries(routing, caller);
+    }
+
+    /** See {@link OwnerMethods#GET_OWNER_STATUS}. */
+    public void getOwnerStatus(int partition, PublicKey owner, Consumer<CallResult<OwnerStatus>> callback) {
+        caller.call(partition, OwnerMethods.GET_OWNER_STATUS, owner, callback);
+    }
+
+    /** Asks the partition of the account. A ledger of version 0.4.0 lacks the method, and restricts nobody. */
+    public void getRestriction(PublicKey owner, Consumer<CallResult<OwnerRestriction>> callback) {
+        caller.callIfSupported(
+                routing.getAccountPartition(owner),
+                OwnerMethods.GET_OWNER_STATUS,
+                owner,
+                new OwnerStatus(owner, OwnerRestriction.NONE, /* isKnown= */ false, null, null, 0, 0),
+                result -> callback.accept(result.map(OwnerStatus::restriction)));
+    }
+
+    /** See {@link OwnerMethods#TAKE_RECALLS}. It makes one attempt. */
+    public void takeRecalls(int partition, List<Hash> heldLockIds, Consumer<CallResult<List<LockRecall>>> callback) {
+        caller.callOnce(
+                partition,
+                OwnerMethods.TAKE_RECALLS,
+                heldLockIds,
+                LedgerMethods.MAX_POLL_DURATION.plusSeconds(1),
+                callback);
     }
 
     public MerchantQueries getMerchantQueries() {

@@ -53,6 +53,7 @@ public record LedgerRouting(NetworkDirectory directory) {
                     Operation.Mint _,
                     Operation.MinterChange _,
                     Operation.SetLockLimit _,
+                    Operation.OwnerOrder _,
                     Operation.RegisterReversalKey _,
                     Operation.RevokeReversalKey _,
                     Operation.RegisterAcquirer _,

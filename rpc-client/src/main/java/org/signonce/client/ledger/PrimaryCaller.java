@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
@@ -52,6 +53,19 @@ final class PrimaryCaller {
                 routing.getPrimary(partition), EncodedRequest.of(method, request), List.of(), timeout, callback);
     }
 
+    /** Like {@link #call}, but answers {@code absentValue} at once if the primary's version lacks {@code method}. */
+    <Q, R> void callIfSupported(
+            int partition, Method<Q, R> method, Q request, R absentValue, Consumer<CallResult<R>> callback) {
+        attemptCall(
+                routing.getPrimary(partition),
+                EncodedRequest.of(method, request),
+                ATTEMPT_TIMEOUT,
+                environment.getMonotonicMillis() + retryTimeout.toMillis(),
+                createBackoff(),
+                absentValue,
+                callback);
+    }
+
     /** Like {@link #call}, for a request that the ledger may hold for {@code waitDuration}. */
     <Q, R> void poll(
             int partition, Method<Q, R> method, Q request, Duration waitDuration, Consumer<CallResult<R>> callback) {
@@ -61,6 +75,7 @@ final class PrimaryCaller {
                 ATTEMPT_TIMEOUT.plus(waitDuration),
                 environment.getMonotonicMillis() + retryTimeout.toMillis(),
                 createBackoff(),
+                null,
                 callback);
     }
 
@@ -74,14 +89,19 @@ final class PrimaryCaller {
             Duration timeout,
             long deadlineMillis,
             Backoff backoff,
+            @Nullable R absentValue,
             Consumer<CallResult<R>> callback) {
         signer.sendQuery(endpoint, request, List.of(), timeout, result -> {
-            if (result instanceof CallResult.Failure<R> failure
+            if (absentValue != null
+                    && result instanceof CallResult.Failure<R> failure
+                    && failure.code() == ErrorCode.UNKNOWN_METHOD) {
+                callback.accept(new CallResult.Success<>(absentValue));
+            } else if (result instanceof CallResult.Failure<R> failure
                     && failure.code().isRetryable()
                     && environment.getMonotonicMillis() < deadlineMillis) {
                 environment.schedule(
                         backoff.nextDelay(),
-                        () -> attemptCall(endpoint, request, timeout, deadlineMillis, backoff, callback));
+                        () -> attemptCall(endpoint, request, timeout, deadlineMillis, backoff, absentValue, callback));
             } else {
                 callback.accept(result);
             }

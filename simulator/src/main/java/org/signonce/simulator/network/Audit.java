@@ -38,6 +38,9 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
         new LiabilityAudit(testbed, blockingLedger, ledger).checkClaims();
         Map<PublicKey, Long> initialFunds = new LinkedHashMap<>(Map.of(cheater.getKey(), CheaterWallet.INITIAL_FUNDS));
         shoppers.forEach(shopper -> initialFunds.put(shopper.getKey(), Shopper.INITIAL_FUNDS));
+        if (testbed.supportDesk != null) {
+            testbed.supportDesk.listOwners().forEach(owner -> initialFunds.put(owner, Shopper.INITIAL_FUNDS));
+        }
         // Wallets keep renewing their locks and finishing their transfers, so each key is polled until it matches.
         for (PublicKey key : spends.sumChanges().keySet()) {
             testbed.awaitMatch(
@@ -106,6 +109,9 @@ record Audit(Testbed testbed, BlockingLedger blockingLedger, VoteMonitor votes, 
                         .sumChanges()
                         .getOrDefault(key, 0L);
         long funds = blockingLedger.sumFunds(key);
+        if (testbed.supportDesk != null) {
+            funds += testbed.supportDesk.sumRecoveredFunds(key);
+        }
         return funds == expected
                 ? null
                 : "P4: key %s holds %d on the ledger, expected %d".formatted(key, funds, expected);

@@ -16,6 +16,8 @@ import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondStatus;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.ExportPage;
+import org.signonce.protocol.api.ledger.Funds;
+import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PartitionStatus;
@@ -145,6 +147,14 @@ public final class BlockingLedger {
                 + listLocks(owner).stream()
                         .mapToLong(LockStatus::getUnspentAmount)
                         .sum();
+    }
+
+    long sumReturnBalances(PublicKey owner) {
+        return testbed.directory.committees().stream()
+                .map(committee -> new FundsQuery(committee.id(), owner, List.of(), 0, 0))
+                .mapToLong(query -> this.<Funds>awaitResult(callback -> ledger.watchFunds(query, callback))
+                        .returnBalance())
+                .sum();
     }
 
     /** Waits until {@code batchCount} batches after the open one are confirmed. */

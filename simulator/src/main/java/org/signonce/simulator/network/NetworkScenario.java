@@ -156,6 +156,11 @@ public record NetworkScenario(Operators operators, Settings settings, List<Fault
                 colluderCount == 0 ? Behavior.HONEST : Behavior.EQUIVOCATING));
     }
 
+    /** Returns this scenario with too few colluders for a second certificate. */
+    NetworkScenario limitColluders() {
+        return operators.allowsDoubleCertificates(0) ? withColluders(operators.getQuorumOverlap() - 1) : this;
+    }
+
     NetworkScenario withFaults(FaultKind... kinds) {
         return new NetworkScenario(operators, settings, List.of(kinds), faultGapMillis);
     }

@@ -94,6 +94,14 @@ public final class NetworkSimulation {
         return runModified(seed, testbed -> testbed.hasLockLimit = true);
     }
 
+    /** Like {@link #runHoldSeed}, with shoppers that are recovered and frozen, and fewer than 2k - n colluders. */
+    public static Map<String, Long> runOwnerSeed(long seed) {
+        return runScenario(seed, random -> NetworkScenario.draw(random).limitColluders(), testbed -> {
+            testbed.hasHotel = true;
+            testbed.hasSupportDesk = true;
+        });
+    }
+
     /** Like {@link #runSeed}, but first lets {@code modification} add observers or defects. */
     public static Map<String, Long> runModified(long seed, Consumer<Testbed> modification) {
         return runScenario(seed, NetworkScenario::draw, modification);
@@ -119,15 +127,31 @@ public final class NetworkSimulation {
             hotel = new Hotel(testbed, votes, merchants.size(), returns::addFailedTap);
         }
         bank = testbed.hasBank ? new BankIntegration(testbed, blockingLedger) : null;
+        SupportDesk desk = testbed.hasSupportDesk
+                ? new SupportDesk(testbed, blockingLedger, votes, receipts, shoppers.size())
+                : null;
+        testbed.supportDesk = desk;
         servers.start();
         fundAccounts();
+        if (desk != null) {
+            desk.fundOwners();
+        }
         long firstFundedHeight = receipts.getSealedHeight();
         var lockLimit = new LockLimitCheck(testbed, blockingLedger);
         if (testbed.hasLockLimit) {
             lockLimit.setLimit();
         }
+        if (desk != null) {
+            desk.startTraffic(
+                    shoppers,
+                    Stream.concat(checkouts.stream(), Stream.ofNullable(hotel).map(present -> present.checkout))
+                            .toList());
+        }
         runTraffic();
         checkRecovery();
+        if (desk != null) {
+            desk.finishOrders();
+        }
         respendSettledCoins();
         if (testbed.areFaultsSequential) {
             // Such a run is about the deadlines for evidence, and a later phase stops all watchtowers.
@@ -142,6 +166,9 @@ public final class NetworkSimulation {
         }
         if (hotel != null) {
             hotel.checkHolds(blockingLedger);
+        }
+        if (desk != null) {
+            desk.checkFunds();
         }
         testbed.awaitMatch(RECOVERY_TIMEOUT, servers::describeUnreadyNodes);
         new KeyRevocationCheck(testbed, blockingLedger, acceptances, cheaterWallet, directTerminals.getFirst())

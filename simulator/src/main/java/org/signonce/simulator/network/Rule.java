@@ -48,6 +48,18 @@ enum Rule {
     STORED_CONVICTIONS,
     /** From 5 s after its revocation, no gateway counts a voting key for a payment to another key. */
     REVOKED_KEYS,
+    /** Only an owner's current recovery key recovers it, or names its next recovery key. */
+    RECOVERY_KEY,
+    /** 10 s after the batch of a recovery or a freeze, the covered locks hold no coin that their owner could pay with. */
+    RECALLED_LOCKS,
+    /** From the seal of that batch on, the owner's key debits nothing. */
+    RESTRICTED_KEY,
+    /** A recovery moves all of its owner's money to the new key, apart from coins that a spend holds. */
+    RECOVERED_FUNDS,
+    /** A recovery moves nothing while its owner is frozen. */
+    FREEZE_OUTRANKS_RECOVERY,
+    /** A freeze leaves the locks that precede the first compliance key. */
+    FREEZE_SCOPE,
     /** Coins that no two undecided spends contest return to their owner without a reclaim. */
     NO_STRANDED_COINS;
 

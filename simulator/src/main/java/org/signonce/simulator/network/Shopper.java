@@ -62,6 +62,10 @@ final class Shopper {
         return key.getPublicKey();
     }
 
+    SigningKey getSigningKey() {
+        return key;
+    }
+
     /** Returns whether the committee and the owner's usage leave no excuse for a stranded coin. */
     boolean mustRecoverEveryCoin() {
         NetworkScenario.Operators operators = testbed.scenario.operators();

@@ -65,6 +65,12 @@ public final class Testbed {
 
     /** Whether money enters and leaves by bank reference during the traffic. */
     public boolean hasBank;
+    /** Whether the run has further shoppers, which are recovered and frozen. */
+    public boolean hasSupportDesk;
+
+    /** Present once a run with {@link #hasSupportDesk} has started. */
+    @Nullable
+    SupportDesk supportDesk;
 
     /** Whether the issuer sets a largest lock before the traffic. */
     public boolean hasLockLimit;

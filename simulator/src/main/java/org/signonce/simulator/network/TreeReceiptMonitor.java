@@ -22,6 +22,7 @@ import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.TreeReceipt;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.simulated.Message;
 
 /** Checks {@link Rule#TREE_RECEIPTS}. It compares with submissions, because a crash can lose the answer to one that took effect. */
@@ -35,6 +36,9 @@ final class TreeReceiptMonitor {
     private final Map<TreeReceipt.TreeId, List<Leaf>> leavesByTree = new HashMap<>();
     private final Map<Hash, IntervalSet> submittedCoinsByLock = new HashMap<>();
     private final Set<Hash> reclaimedLockIds = new HashSet<>();
+
+    /** The ledger reclaims their locks by itself. */
+    private final Set<PublicKey> restrictedOwners = new HashSet<>();
 
     TreeReceiptMonitor(Testbed testbed) {
         this.testbed = testbed;
@@ -66,6 +70,10 @@ final class TreeReceiptMonitor {
                         testbed.networkId, message.decodeRequest(LedgerMethods.SUBMIT_OPERATIONS))) {
                     if (signed.operation() instanceof Operation.Reclaim reclaim) {
                         reclaimedLockIds.add(reclaim.lockId());
+                    } else if (signed.operation() instanceof Operation.RecoverOwner order) {
+                        restrictedOwners.add(order.owner());
+                    } else if (signed.operation() instanceof Operation.SetFrozen order) {
+                        restrictedOwners.add(order.owner());
                     }
                 }
             }
@@ -99,10 +107,13 @@ final class TreeReceiptMonitor {
 
     private void checkReceipt(TreeReceipt receipt) {
         testbed.counters.increment("tree_receipts");
+        boolean canLocksExpire =
+                testbed.scenario.settings().lockLifetimeMillis() < NetworkScenario.LONG_LOCK_LIFETIME_MILLIS;
         BitSet unexplainedPaths = receipt.listLeaves(PATH_COUNT);
         for (Leaf leaf : leavesByTree.getOrDefault(receipt.treeId(), List.of())) {
             if (leaf.spend.inputs().stream()
                     .allMatch(input -> reclaimedLockIds.contains(input.lockId())
+                            || (canLocksExpire && restrictedOwners.contains(leaf.spend.owner()))
                             || getSubmittedCoins(input).contains(0, input.end()))) {
                 unexplainedPaths.andNot(leaf.paths);
             }

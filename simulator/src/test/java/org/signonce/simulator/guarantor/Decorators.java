@@ -29,17 +29,22 @@ public final class Decorators {
     }
 
     /** Returns {@code environment} with each successful response of {@code method} passed through {@code rewriter}. */
-    @SuppressWarnings("unchecked")
     public static <Q, R> Environment rewriteResponses(
             Environment environment, Method<Q, R> method, UnaryOperator<R> rewriter) {
         return wrapHandler(
                 environment,
                 method,
-                handler -> (caller, request, responder) -> handler.handle(caller, request, (Responder<R>) override(
-                        Responder.class, responder, "respond", arguments -> {
-                            responder.respond(rewriter.apply((R) arguments[0]));
-                            return null;
-                        })));
+                handler -> (caller, request, responder) ->
+                        handler.handle(caller, request, rewriteResponse(responder, rewriter)));
+    }
+
+    /** Returns {@code responder} with its successful response passed through {@code rewriter}. */
+    @SuppressWarnings("unchecked")
+    public static <R> Responder<R> rewriteResponse(Responder<R> responder, UnaryOperator<R> rewriter) {
+        return (Responder<R>) override(Responder.class, responder, "respond", arguments -> {
+            responder.respond(rewriter.apply((R) arguments[0]));
+            return null;
+        });
     }
 
     /** Returns {@code target} with the method {@code methodName} replaced by {@code replacement}. */

@@ -29,6 +29,7 @@ import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.LockRecall;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
@@ -40,6 +41,7 @@ import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.OwnerMethods;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
@@ -147,8 +149,85 @@ class RuleMutationTest {
                                 testbed,
                                 RevocationMethods.GET_REVOKED_KEYS,
                                 answer -> new RevokedKeys(List.of(), answer.signature())));
+            case RECOVERY_KEY ->
+                createDeskMutant(testbed -> approveWithoutEffect(
+                        testbed,
+                        operation -> operation instanceof Operation.SetRecoveryKey order
+                                && !order.recoveryKey().equals(testbed.supportDesk.recoveryKey.getPublicKey())));
+            case RECALLED_LOCKS ->
+                createDeskMutant(testbed -> rewriteResponses(testbed, OwnerMethods.TAKE_RECALLS, _ -> List.of()));
+            case RESTRICTED_KEY ->
+                createDeskMutant(testbed -> approveWithoutEffect(testbed, Operation.PostBond.class::isInstance));
+            case RECOVERED_FUNDS -> createDeskMutant(RuleMutationTest::freezeInsteadOfRecovering);
+            case FREEZE_OUTRANKS_RECOVERY -> createDeskMutant(RuleMutationTest::unfreezeAtARecovery);
+            case FREEZE_SCOPE -> createDeskMutant(RuleMutationTest::recallOldLocks);
             case NO_STRANDED_COINS -> new Mutant(HONEST.withFaults(FaultKind.KILL), RuleMutationTest::dropWalletSpends);
         };
+    }
+
+    private static Mutant createDeskMutant(Consumer<Testbed> defect) {
+        return new Mutant(HONEST, defect.andThen(testbed -> testbed.hasSupportDesk = true));
+    }
+
+    private static void freezeInsteadOfRecovering(Testbed testbed) {
+        replaceRecoveries(testbed, recovery -> List.of(signFreeze(testbed, recovery, true)));
+    }
+
+    private static void unfreezeAtARecovery(Testbed testbed) {
+        replaceRecoveries(testbed, recovery -> List.of(recovery, signFreeze(testbed, recovery, false)));
+    }
+
+    private static SignedOperation signFreeze(Testbed testbed, SignedOperation recovery, boolean isFrozen) {
+        var order = new Operation.SetFrozen(((Operation.RecoverOwner) recovery.operation()).owner(), isFrozen);
+        return SignedOperation.sign(testbed.networkId, order, recovery.nonce(), testbed.supportDesk.complianceKey);
+    }
+
+    /** The ledger runs other operations for each recovery that the desk orders, and answers with the first one's decision. */
+    private static void replaceRecoveries(Testbed testbed, Function<SignedOperation, List<SignedOperation>> replacer) {
+        wrapHandler(testbed, LedgerMethods.SUBMIT_OPERATIONS, handler -> (caller, submission, responder) -> {
+            List<SignedOperation> operations = decodeOperations(testbed, submission);
+            if (operations.size() != 1
+                    || !(operations.getFirst().operation() instanceof Operation.RecoverOwner)
+                    || !operations.getFirst().signer().equals(testbed.supportDesk.recoveryKey.getPublicKey())) {
+                handler.handle(caller, submission, responder);
+                return;
+            }
+            handler.handle(
+                    caller,
+                    SignedOperation.LIST_CODEC.encode(replacer.apply(operations.getFirst())),
+                    Decorators.rewriteResponse(
+                            responder,
+                            receipt -> Receipt.sign(
+                                    testbed.networkId,
+                                    Receipt.hashSubmission(testbed.networkId, submission),
+                                    receipt.decisions().subList(0, 1),
+                                    testbed.ledgerKey)));
+        });
+    }
+
+    /** The ledger also hands out the lock that precedes the compliance key, once a query has shown it. */
+    private static void recallOldLocks(Testbed testbed) {
+        List<LockRecall> recalls = new ArrayList<>();
+        testbed.simulation
+                .getNetwork()
+                .addObserver(message -> message.findResponse(LedgerMethods.GET_OWNER_LOCKS).stream()
+                        .flatMap(page -> page.locks().stream())
+                        .filter(status -> status.lock().owner().equals(testbed.supportDesk.oldOwnerKey.getPublicKey()))
+                        .forEach(status -> recalls.add(LockRecall.sign(
+                                testbed.networkId,
+                                status.lock(),
+                                status.proof().getLockNumber(),
+                                0,
+                                testbed.ledgerKey))));
+        rewriteResponses(testbed, OwnerMethods.TAKE_RECALLS, page -> page.isEmpty() ? List.copyOf(recalls) : page);
+    }
+
+    private static List<SignedOperation> decodeOperations(Testbed testbed, byte[] submission) {
+        try {
+            return SignedOperation.LIST_CODEC.decode(testbed.networkId, submission);
+        } catch (DecodeException _) {
+            return List.of();
+        }
     }
 
     private static void withholdLockPayments(Testbed testbed, Outcome outcome) {
@@ -432,12 +511,7 @@ class RuleMutationTest {
     /** Answers each submission of one matching operation with a valid receipt, and discards it. */
     private static void approveWithoutEffect(Testbed testbed, Predicate<Operation> condition) {
         wrapHandler(testbed, LedgerMethods.SUBMIT_OPERATIONS, handler -> (caller, submission, responder) -> {
-            List<SignedOperation> operations;
-            try {
-                operations = SignedOperation.LIST_CODEC.decode(testbed.networkId, submission);
-            } catch (DecodeException _) {
-                operations = List.of();
-            }
+            List<SignedOperation> operations = decodeOperations(testbed, submission);
             if (operations.size() != 1 || !condition.test(operations.getFirst().operation())) {
                 handler.handle(caller, submission, responder);
                 return;

@@ -34,12 +34,14 @@ public final class Accounts {
     private final OpenBatch batch;
     private final Rules rules;
     private final Reserves reserves;
+    private final Restrictions restrictions;
     private final Map<PublicKey, ArrayDeque<Credit.RefundRequest>> debtsByPayer = new LinkedHashMap<>();
     private final Map<PublicKey, BigInteger> owedAmountsByOwner = new TreeMap<>();
     private int rowCount;
     private long balanceTotal;
 
-    public Accounts(OpenBatch batch, Rules rules, Reserves reserves, long hashSeed) {
+    public Accounts(OpenBatch batch, Rules rules, Reserves reserves, Restrictions restrictions, long hashSeed) {
+        this.restrictions = restrictions;
         this.batch = batch;
         this.rules = rules;
         this.reserves = reserves;
@@ -100,19 +102,28 @@ public final class Accounts {
         reserves.add(row, credit.amount(), credit.releaseHeight());
     }
 
-    /** Debits a positive {@code amount}, or returns false if the available balance is lower. */
+    /** Debits a positive {@code amount} on the owner's order, or returns false if the owner may move less. */
     public boolean tryDebit(PublicKey account, long amount) {
-        if (getAvailableAmount(account) < amount) {
+        if (getMovableAmount(account) < amount) {
             return false;
         }
         addToBalance(findRow(account), -amount);
         return true;
     }
 
+    /** Debits the whole available balance of a recovered owner, and returns it. */
+    public long debitAvailableAmount(PublicKey account) {
+        long amount = getAvailableAmount(account);
+        if (amount > 0) {
+            addToBalance(findRow(account), -amount);
+        }
+        return amount;
+    }
+
     public Decision holdFunds(Command.HoldFunds hold) {
         Long releaseHeight = reserves.findHoldReleaseHeight(hold.holdId());
         if (releaseHeight == null) {
-            if (getAvailableAmount(hold.account()) < hold.amount()) {
+            if (getMovableAmount(hold.account()) < hold.amount()) {
                 return batch.decide(Outcome.INSUFFICIENT_FUNDS);
             }
             releaseHeight = batch.getHeight() + HOLD_BATCHES;
@@ -173,7 +184,9 @@ public final class Accounts {
         SnapshotParts.readEach(reader, () -> addDebt((Credit.RefundRequest) Credit.readFrom(reader)));
     }
 
+    /** Runs whenever the available balance may have grown. */
     private void payDebts(PublicKey payer) {
+        restrictions.markFunded(payer);
         ArrayDeque<Credit.RefundRequest> debts = debtsByPayer.get(payer);
         if (debts == null) {
             return;
@@ -207,6 +220,10 @@ public final class Accounts {
         batch.addEntry(Entries.encodeRefundPayment(spendId, request.payer(), request.owner(), amount));
         batch.recordMovement(request.payer(), AccountMovement.of(AccountMovement.Kind.REFUND_PAID, amount, spendId));
         batch.creditAccount(request.owner(), AccountMovement.of(AccountMovement.Kind.REFUND_RECEIVED, amount, spendId));
+    }
+
+    private long getMovableAmount(PublicKey account) {
+        return restrictions.isRestricted(account) ? 0 : getAvailableAmount(account);
     }
 
     private long getAvailableAmount(PublicKey account) {

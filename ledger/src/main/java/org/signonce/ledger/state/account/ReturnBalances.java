@@ -78,6 +78,11 @@ public final class ReturnBalances {
         onFunded.accept(owner);
     }
 
+    public long getBalance(PublicKey owner, int committeeId) {
+        int row = findRow(owner, committeeId);
+        return row == RowIndex.NO_ROW ? 0 : table.get(row, BALANCE);
+    }
+
     public boolean tryDebit(PublicKey owner, int committeeId, long amount) {
         int row = findRow(owner, committeeId);
         if (row == RowIndex.NO_ROW || table.get(row, BALANCE) < amount) {

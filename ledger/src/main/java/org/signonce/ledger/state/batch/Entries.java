@@ -168,6 +168,10 @@ public final class Entries {
                 .write(limit);
     }
 
+    public static Encodable encodeOwnerOrder(Hash operationId, PublicKey signer, Operation.OwnerOrder order) {
+        return writer -> writer.writeByte(28).write(operationId).write(signer).write(order);
+    }
+
     private static Encodable encodeMovement(int tag, Hash id, PublicKey source, PublicKey target, long amount) {
         return writer ->
                 writer.writeByte(tag).write(id).write(source).write(target).writeVarint(amount);

@@ -38,6 +38,7 @@ public sealed interface Credit extends Encodable {
                     DebtNotice _,
                     Policy _,
                     BondPayer _,
+                    OwnerOrder _,
                     AcquirerChange _ -> 0;
         };
     }
@@ -78,6 +79,7 @@ public sealed interface Credit extends Encodable {
                         reader.readVarint());
             case AcquirerChange.TAG ->
                 new AcquirerChange(PublicKey.readFrom(reader), Operation.readFrom(reader), reader.readVarint());
+            case OwnerOrder.TAG -> OwnerOrder.readFields(reader);
             default -> throw new DecodeException("unknown credit tag " + tag);
         };
     }
@@ -341,6 +343,25 @@ public sealed interface Credit extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).write(signer).write(operation).writeVarint(extensionEndHeight);
+        }
+    }
+
+    /** A recovery, a freeze, an unfreeze or a compliance key that partition 0 has accepted. */
+    record OwnerOrder(Hash operationId, PublicKey signer, Operation.OwnerOrder order) implements Credit {
+        private static final int TAG = 61;
+
+        private static OwnerOrder readFields(ByteReader reader) {
+            Hash operationId = Hash.readFrom(reader);
+            PublicKey signer = PublicKey.readFrom(reader);
+            if (Operation.readFrom(reader) instanceof Operation.OwnerOrder order) {
+                return new OwnerOrder(operationId, signer, order);
+            }
+            throw new DecodeException("the operation with id=%s is no owner order".formatted(operationId));
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(operationId).write(signer).write(order);
         }
     }
 }

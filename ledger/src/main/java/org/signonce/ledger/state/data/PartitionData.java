@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.signonce.ledger.state.account.Accounts;
 import org.signonce.ledger.state.account.Reserves;
+import org.signonce.ledger.state.account.Restrictions;
 import org.signonce.ledger.state.account.ReturnBalances;
 import org.signonce.ledger.state.acquirer.Acquirers;
 import org.signonce.ledger.state.batch.AccountHistory;
@@ -17,6 +18,7 @@ import org.signonce.ledger.state.command.PartitionSetup;
 import org.signonce.ledger.state.command.Rules;
 import org.signonce.ledger.state.lock.CertifiedLocks;
 import org.signonce.ledger.state.lock.LockTable;
+import org.signonce.ledger.state.lock.RecalledLocks;
 import org.signonce.ledger.state.lock.ReclaimQueue;
 import org.signonce.ledger.state.lock.SpendHistory;
 import org.signonce.ledger.state.registry.EvidenceFeed;
@@ -54,6 +56,8 @@ public record PartitionData(
         CertifiedLocks certifiedLocks,
         ReturnBalances returns,
         VoidedSpends voidedSpends,
+        Restrictions restrictions,
+        RecalledLocks recalledLocks,
         List<PublicKey> fundedOwners) {
     /** Indexes in {@link #getTables}. */
     public static final int LOCK_DEFINITIONS_TABLE = 2;
@@ -76,16 +80,19 @@ public record PartitionData(
         var voidedSpends = new VoidedSpends(networkId, history, acquirers, VoidedSpends.MAX_ENTRIES);
         SpendRecords spends = new SpendRecords(
                 locks, new SpendHistory(networkId, history), historyIndex, spendFeed, voidedSpends, batch);
+
+        Restrictions restrictions = new Restrictions();
+        ReclaimQueue reclaims = new ReclaimQueue(parameters, locks, batch);
         return new PartitionData(
                 historyIndex,
                 batch,
                 new BatchArchive(parameters, setup.partition(), setup.ledgerKey(), history),
                 registry,
-                new Accounts(batch, rules, reserves, setup.hashSeed()),
+                new Accounts(batch, rules, reserves, restrictions, setup.hashSeed()),
                 accountHistory,
                 locks,
                 spends,
-                new ReclaimQueue(parameters, locks, batch),
+                reclaims,
                 new Bonds(batch),
                 spendFeed,
                 new EvidenceFeed(networkId, history, historyIndex, registry, batch),
@@ -96,6 +103,8 @@ public record PartitionData(
                 new CertifiedLocks(setup, batch, locks, historyIndex),
                 new ReturnBalances(batch, setup.hashSeed(), fundedOwners::add),
                 voidedSpends,
+                restrictions,
+                new RecalledLocks(locks, reclaims, restrictions),
                 fundedOwners);
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.state.account.Restrictions;
 import org.signonce.ledger.state.account.ReturnBalances;
 import org.signonce.ledger.state.acquirer.Acquirers;
 import org.signonce.ledger.state.batch.Entries;
@@ -47,6 +48,7 @@ public final class Holds {
     private final SpendRecords spends;
     private final ReturnBalances returns;
     private final Acquirers acquirers;
+    private final Restrictions restrictions;
     private final HoldTable table;
     private final ByteWriter scratch = new ByteWriter();
     private long heldTotal;
@@ -60,6 +62,7 @@ public final class Holds {
         spends = data.spends();
         returns = data.returns();
         acquirers = data.acquirers();
+        restrictions = data.restrictions();
         table = new HoldTable(setup.hashSeed());
     }
 
@@ -100,7 +103,7 @@ public final class Holds {
     /** Closes all open taps of {@code capture}, or none. The first tap alone tells whether the hold is still open. */
     public Decision captureHold(PublicKey signer, Capture capture) {
         PublicKey payee = capture.getHold().payee().key();
-        if (!signer.equals(acquirers.findKey(payee)) && !signer.equals(payee)) {
+        if (signer.equals(payee) ? restrictions.isRestricted(payee) : !signer.equals(acquirers.findKey(payee))) {
             return batch.decide(Outcome.UNAUTHORIZED);
         }
         HoldRecord first = null;

@@ -62,6 +62,10 @@ public record LockEntry(
                 new Lock(terms, amount, fundingId), proof, spentCoins.ranges(), state, spentCoins.amount());
     }
 
+    public long getUnspentAmount() {
+        return amount - spentCoins.amount();
+    }
+
     public boolean isLive() {
         return row != RowIndex.NO_ROW;
     }

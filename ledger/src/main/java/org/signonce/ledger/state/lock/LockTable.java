@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.HistoryIndex;
@@ -73,6 +75,7 @@ public final class LockTable {
      */
     private final Int2LongOpenHashMap annotationBounds = new Int2LongOpenHashMap();
 
+    private IntConsumer onAdded = _ -> {};
     private int rowCount;
     private int firstFreeRow = RowIndex.NO_ROW;
     private int liveCount;
@@ -85,6 +88,11 @@ public final class LockTable {
         this.historyIndex = historyIndex;
         rowsById = new RowIndex(hashSeed);
         firstRowsByOwner = new RowIndex(hashSeed);
+    }
+
+    /** {@code listener} receives the row of each new lock. */
+    void setAddListener(IntConsumer listener) {
+        onAdded = listener;
     }
 
     public int getLiveCount() {
@@ -117,6 +125,7 @@ public final class LockTable {
         liveCount++;
         unspentTotal += lock.amount();
         onFunded.accept(lock.owner());
+        onAdded.accept(row);
     }
 
     /** Returns {@link #findRow} of each of {@code inputs}, and loads the rows into the CPU cache with overlapping misses. */
@@ -215,6 +224,15 @@ public final class LockTable {
 
     public long getFallbackTimeMillis(int row) {
         return definitions.get(row, FALLBACK_TIME);
+    }
+
+    /** Returns the rows of all live locks of {@code owner}. */
+    public IntStream streamRows(PublicKey owner) {
+        return IntStream.iterate(findFirstRow(owner), row -> row != RowIndex.NO_ROW, this::getNextRow);
+    }
+
+    PublicKey getOwner(int row) {
+        return new PublicKey(definitions.getHash(row, OWNER));
     }
 
     public Hash getId(int row) {
@@ -354,7 +372,7 @@ public final class LockTable {
         setLinks(row, RowIndex.NO_ROW, firstFreeRow);
         firstFreeRow = row;
         liveCount--;
-        long unspentAmount = entry.amount() - entry.spentCoins().amount();
+        long unspentAmount = entry.getUnspentAmount();
         unspentTotal -= unspentAmount;
         return unspentAmount;
     }

@@ -86,7 +86,8 @@ public final class FinalRefusals {
                 outcome == Outcome.INSUFFICIENT_FUNDS || outcome == Outcome.LIMIT_EXCEEDED
                         ? reversals.listRefusalKeys(refund, signed.nonce())
                         : List.of();
-            case Operation.RegisterReversalKey _,
+            case Operation.OwnerOrder _,
+                    Operation.RegisterReversalKey _,
                     Operation.RevokeReversalKey _,
                     Operation.RotateReversalKey _,
                     Operation.RevokeVotingKey _ -> List.of(signed.id());

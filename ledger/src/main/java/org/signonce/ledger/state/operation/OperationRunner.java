@@ -1,9 +1,11 @@
 package org.signonce.ledger.state.operation;
 
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.state.account.Accounts;
+import org.signonce.ledger.state.account.Restrictions;
 import org.signonce.ledger.state.account.ReturnBalances;
 import org.signonce.ledger.state.batch.BatchArchive;
 import org.signonce.ledger.state.batch.Entries;
@@ -56,6 +58,8 @@ public final class OperationRunner {
     private final RegistryReplica registry;
     private final Reversals reversals;
     private final AcquirerOperations acquirers;
+    private final OwnerOperations owners;
+    private final Restrictions restrictions;
     private final PolicyPublisher policy;
     private final Rules rules;
     private final BatchArchive archive;
@@ -80,6 +84,8 @@ public final class OperationRunner {
         transfers = new RegisteredTransfers(parameters.networkId(), data.historyIndex());
         registry = data.registry();
         acquirers = new AcquirerOperations(data);
+        owners = new OwnerOperations(data);
+        restrictions = data.restrictions();
         rules = data.rules();
         archive = data.archive();
         this.reversals = reversals;
@@ -95,21 +101,20 @@ public final class OperationRunner {
             // The spend's annotation has the first decision.
             case Operation.Reverse reverse -> reversals.reverse(signer, reverse.spend());
             case Operation.ReverseSigned reverse -> reversals.reverseSigned(signer, reverse.signedSpend());
-            // A refused debit is recorded, or anyone could replay it once the account has the funds.
-            case Operation.Transfer transfer ->
-                runOnce(signed, /* recordsRefusal= */ true, () -> transfer(signed, transfer));
-            case Operation.FundLocks funding ->
-                runOnce(signed, /* recordsRefusal= */ true, () -> fundLocks(signed, funding));
-            case Operation.PostBond posting ->
-                runOnce(signed, /* recordsRefusal= */ true, () -> postBond(signed, posting));
-            case Operation.MoveReturns move ->
-                runOnce(signed, /* recordsRefusal= */ true, () -> moveReturns(signed, move));
+
+            case Operation.Transfer transfer -> runDebit(signed, () -> transfer(signed, transfer));
+            case Operation.FundLocks funding -> runDebit(signed, () -> fundLocks(signed, funding));
+            case Operation.PostBond posting -> runDebit(signed, () -> postBond(signed, posting));
+            case Operation.MoveReturns move -> runDebit(signed, () -> moveReturns(signed, move));
             case Operation.Refund refund -> runRefund(signed, refund, 0);
             case Operation.AddNote note -> runIdempotent(signed, () -> batch.decide(notes.addNote(signer, note)));
             case Operation.RegisterTransfer registration ->
                 runIdempotent(signed, () -> batch.decide(transfers.registerTransfer(registration.spend())));
             case Operation.RegisterReversalKey registration ->
-                runOnce(signed, /* recordsRefusal= */ false, () -> acquirers.bindAccount(signer, registration));
+                runOnce(
+                        signed,
+                        /* recordsRefusal= */ false,
+                        () -> runIfUnrestricted(signer, () -> acquirers.bindAccount(signer, registration)));
             case Operation.RevokeReversalKey revocation ->
                 runOnce(signed, /* recordsRefusal= */ false, () -> acquirers.revokeKey(signer, revocation));
             case Operation.RotateReversalKey rotation ->
@@ -123,6 +128,16 @@ public final class OperationRunner {
             case Operation.Redeem redemption ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> redeem(signed, redemption));
             case Operation.MinterChange change -> runAsIssuer(signed, () -> supply.changeMinter(signed, change));
+            case Operation.SetRecoveryKey order ->
+                runUnlessRepeated(
+                        signed, owners.findRepetition(signer, order), () -> owners.setRecoveryKey(signed, order));
+            case Operation.RecoverOwner order ->
+                runUnlessRepeated(
+                        signed, owners.findRepetition(signer, order), () -> owners.recoverOwner(signed, order));
+            case Operation.SetComplianceKey order -> runAsIssuer(signed, () -> owners.setComplianceKey(signed, order));
+            case Operation.SetFrozen order ->
+                runOnce(signed, /* recordsRefusal= */ false, () -> owners.setFrozen(signed, order));
+
             case Operation.ReleaseBond(PublicKey operator)
             when batch.isVersion3() && signer.equals(operator) ->
                 runOnce(signed, /* recordsRefusal= */ true, () -> releaseBond(signed, operator));
@@ -180,6 +195,24 @@ public final class OperationRunner {
         return decision;
     }
 
+    /** An order that only repeats one with another nonce gets that {@code earlier} decision, and stores nothing. */
+    private Decision runUnlessRepeated(SignedOperation signed, @Nullable Decision earlier, Supplier<Outcome> action) {
+        return earlier == null
+                ? runOnce(signed, /* recordsRefusal= */ false, action)
+                : Objects.requireNonNullElse(
+                        historyIndex.find(HistoryIndex.Kind.OPERATION, signed.id(), Decision::readFrom), earlier);
+    }
+
+    /** Runs a debit of the signer's money. Its refusal is recorded, or anyone could replay it after a credit or an unfreeze. */
+    private Decision runDebit(SignedOperation signed, Supplier<Outcome> action) {
+        return runOnce(signed, /* recordsRefusal= */ true, () -> runIfUnrestricted(signed.signer(), action));
+    }
+
+    /** The refusal has no code of its own, because clients of version 0.4.0 receive it too. */
+    private Outcome runIfUnrestricted(PublicKey signer, Supplier<Outcome> action) {
+        return restrictions.isRestricted(signer) ? Outcome.UNAUTHORIZED : action.get();
+    }
+
     /** Runs an {@code action} that is idempotent by its subject. The record of its ID only keeps the decision of a repetition the same. */
     private Decision runIdempotent(SignedOperation signed, Supplier<Decision> action) {
         if (!batch.isVersion4()) {
@@ -235,13 +268,17 @@ public final class OperationRunner {
         return supply.redeemMoney(
                 signed,
                 redemption,
-                () -> tryDebitSigner(signed, AccountMovement.Kind.REDEMPTION, redemption.amount())
-                        ? Outcome.APPLIED
-                        : Outcome.INSUFFICIENT_FUNDS);
+                () -> runIfUnrestricted(
+                        signed.signer(),
+                        () -> tryDebitSigner(signed, AccountMovement.Kind.REDEMPTION, redemption.amount())
+                                ? Outcome.APPLIED
+                                : Outcome.INSUFFICIENT_FUNDS));
     }
 
     private Outcome fundLocks(SignedOperation signed, Operation.FundLocks funding) {
-        if (!funding.orders().stream().allMatch(order -> registry.permitsLock(order.terms(), order.amount()))) {
+        if (!funding.orders().stream()
+                .allMatch(order -> registry.permitsLock(order.terms(), order.amount())
+                        && !restrictions.isRestricted(order.terms().owner()))) {
             return Outcome.INVALID_TERMS;
         }
         long amount = funding.getTotalAmount();

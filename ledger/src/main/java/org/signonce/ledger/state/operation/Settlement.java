@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.signonce.ledger.history.DataNotLoaded;
+import org.signonce.ledger.state.account.Restrictions;
 import org.signonce.ledger.state.account.ReturnBalances;
 import org.signonce.ledger.state.batch.Entries;
 import org.signonce.ledger.state.batch.ExportBlock;
@@ -53,6 +54,8 @@ public final class Settlement {
     private final CertifiedLocks certifiedLocks;
     private final ReturnBalances returns;
     private final Holds holds;
+    private final Restrictions restrictions;
+
     private final RegistryReplica registry;
     private final EvidenceFeed evidenceFeed;
     private final OpenBatch batch;
@@ -67,6 +70,8 @@ public final class Settlement {
         this.claims = data.claims();
         this.certifiedLocks = data.certifiedLocks();
         this.returns = data.returns();
+        this.restrictions = data.restrictions();
+
         this.registry = data.registry();
         this.evidenceFeed = data.evidenceFeed();
         this.batch = data.batch();
@@ -216,7 +221,9 @@ public final class Settlement {
         // The owner's wallet expects exactly the lock that it has signed, and would merge split locks again.
         int maxLockCount = payeeLock.owner().equals(spend.owner()) ? 1 : Spend.MAX_INPUTS;
         LockLimit limit = registry.getLockLimit();
-        if (registry.permitsTerms(payeeLock.terms()) && spend.amount() <= limit.getCapacity(maxLockCount)) {
+        if (registry.permitsTerms(payeeLock.terms())
+                && !restrictions.isRestricted(payeeLock.owner())
+                && spend.amount() <= limit.getCapacity(maxLockCount)) {
             if (batch.isVersion3()) {
                 limit.splitLock(networkId, payeeLock).forEach(certifiedLocks::sendLock);
             } else {

@@ -57,6 +57,9 @@ public record UnfundedOperations(PartitionData data, PublicKey issuerKey, MoneyS
             case Operation.ReverseSigned reverse ->
                 !data.accountHistory().hasMovements(reverse.spend().payee().key());
             case Operation.RegisterReversalKey _, Operation.RotateReversalKey _ -> true;
+            case Operation.SetRecoveryKey order -> order.signerLock() == null && !hasHeldMoney(signer, issuedAccounts);
+            // These are stored only for the issuer, for the compliance key, or once for each owner with a recovery key.
+            case Operation.SetComplianceKey _, Operation.SetFrozen _, Operation.RecoverOwner _ -> false;
             // A key's first revocation must never wait, and the registrations bound the number of those.
             case Operation.RevokeReversalKey _ ->
                 !isAlone || acquirers.findByReversalKey(signer) == null || acquirers.isRevoked(signer);

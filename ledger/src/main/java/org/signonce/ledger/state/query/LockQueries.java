@@ -20,6 +20,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.LockProof;
 import org.signonce.protocol.ProvenLock;
+import org.signonce.protocol.api.guarantor.LockRecall;
 import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LockReference;
@@ -114,6 +115,26 @@ public final class LockQueries {
                 .toList();
     }
 
+    /**
+     * Looks up the recalled locks among {@code lockIds}, and returns the task that signs their recalls. Any thread may run it. A lock that an
+     * account funds is left out until the seal of its batch, which gives it a number.
+     */
+    public Supplier<List<LockRecall>> prepareRecalls(List<Hash> lockIds) {
+        NetworkId networkId = setup.routing().directory().parameters().networkId();
+        List<Supplier<LockRecall>> signers = DataNotLoaded.mapEach(
+                lockIds.stream()
+                        .filter(lockId -> data.recalledLocks().isRecalled(lockId)
+                                && isListed(locks.getEntry(locks.findRow(lockId))))
+                        .toList(),
+                lockId -> {
+                    ProvableLock numbered = numberLock(lockId, locks.getEntry(locks.findRow(lockId)));
+                    long offset = locks.getSpentPrefixEnd(lockId);
+                    return () ->
+                            LockRecall.sign(networkId, numbered.lock(), numbered.number(), offset, setup.ledgerKey());
+                });
+        return () -> signers.stream().map(Supplier::get).toList();
+    }
+
     /** Lists nothing before the seal, because the number of the Merkle proof is not known until then. */
     public List<Long> getClosedLockNumbers(LockReference lock) {
         LockEntry entry = locks.findClosed(lock);
@@ -134,17 +155,18 @@ public final class LockQueries {
 
     private Optional<ProvableLock> findProvableLock(Hash lockId) {
         LockEntry entry = locks.find(lockId);
-        if (entry == null || !isProvable(entry)) {
-            return Optional.empty();
-        }
+        return entry == null || !isProvable(entry) ? Optional.empty() : Optional.of(numberLock(lockId, entry));
+    }
+
+    private ProvableLock numberLock(Hash lockId, LockEntry entry) {
         Lock lock = new Lock(
                 entry.terms(), entry.amount(), getBooking(lockId, entry).fundingId());
-        return Optional.of(new ProvableLock(
+        return new ProvableLock(
                 lockId,
                 lock,
                 entry.isCertified()
                         ? getCertifiedNumber(entry)
-                        : archive.getLockNumber(entry.createdHeight(), entry.indexInBatch())));
+                        : archive.getLockNumber(entry.createdHeight(), entry.indexInBatch()));
     }
 
     private LockStatus describeLock(Hash lockId, LockEntry entry) {
@@ -167,8 +189,7 @@ public final class LockQueries {
     }
 
     private IntStream streamRows(FundsQuery query) {
-        return IntStream.iterate(locks.findFirstRow(query.owner()), row -> row != RowIndex.NO_ROW, locks::getNextRow)
-                .limit(FundsQuery.MAX_KNOWN_LOCKS + MAX_SKIPPED_LOCKS);
+        return locks.streamRows(query.owner()).limit(FundsQuery.MAX_KNOWN_LOCKS + MAX_SKIPPED_LOCKS);
     }
 
     private boolean isListed(LockEntry entry) {

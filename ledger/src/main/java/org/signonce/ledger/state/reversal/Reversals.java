@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.state.account.Restrictions;
 import org.signonce.ledger.state.account.ReturnBalances;
 import org.signonce.ledger.state.acquirer.Acquirers;
 import org.signonce.ledger.state.batch.BatchArchive;
@@ -54,6 +55,7 @@ public final class Reversals {
     private final Holds holds;
     private final HistoryIndex historyIndex;
     private final Acquirers acquirers;
+    private final Restrictions restrictions;
     private final OpenBatch batch;
     private final BatchArchive archive;
     private final Rules rules;
@@ -68,6 +70,7 @@ public final class Reversals {
         returns = data.returns();
         historyIndex = data.historyIndex();
         acquirers = data.acquirers();
+        restrictions = data.restrictions();
         batch = data.batch();
         archive = data.archive();
         rules = data.rules();
@@ -356,7 +359,7 @@ public final class Reversals {
 
     public boolean isCurrentKey(PublicKey signer, Spend spend) {
         PublicKey payee = spend.payee().key();
-        return signer.equals(payee) || signer.equals(acquirers.findKey(payee));
+        return signer.equals(payee) ? !restrictions.isRestricted(payee) : signer.equals(acquirers.findKey(payee));
     }
 
     private @Nullable Outcome checkRequest(boolean isAuthorized, Spend spend, List<LockEntry> inputLocks) {

@@ -2,6 +2,7 @@ package org.signonce.protocol.api.guarantor;
 
 import java.util.List;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
@@ -31,8 +32,13 @@ public record ReleaseOrder(ProvenLock lock, Input range, Signature signature) im
     }
 
     @Override
-    public List<ProvenLock> listLocks() {
-        return List.of(lock);
+    public List<Lock> listLocks() {
+        return List.of(lock.lock());
+    }
+
+    @Override
+    public List<Long> listLockNumbers() {
+        return List.of(lock.proof().getLockNumber());
     }
 
     @Override

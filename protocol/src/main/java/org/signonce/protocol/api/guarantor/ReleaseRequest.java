@@ -3,6 +3,7 @@ package org.signonce.protocol.api.guarantor;
 import java.util.List;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Payment;
@@ -21,18 +22,22 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /** The authority to have guarantors close the gaps of some ranges, and state their records there. */
 public sealed interface ReleaseRequest extends Encodable
-        permits ReleaseOrder, ReleaseRequest.ReversedPayment, ReleaseRequest.RangeSuffix {
+        permits ReleaseOrder, LockRecall, ReleaseRequest.ReversedPayment, ReleaseRequest.RangeSuffix {
     int MAX_LIST_SIZE = 32;
     int ORDER_TAG = 1;
     int REVERSED_PAYMENT_TAG = 2;
     int RANGE_SUFFIX_TAG = 3;
+    int RECALL_TAG = 4;
 
     Codec<List<ReleaseRequest>> LIST_CODEC = new Codec<ReleaseRequest>(
                     ReleaseRequest::writeTagged, ReleaseRequest::readTagged)
             .toListCodec("request count", MAX_LIST_SIZE);
 
     /** Returns the lock of each range. */
-    List<ProvenLock> listLocks();
+    List<Lock> listLocks();
+
+    /** Returns the {@link org.signonce.protocol.LockNumber} of each lock. */
+    List<Long> listLockNumbers();
 
     List<Input> listRanges();
 
@@ -40,11 +45,11 @@ public sealed interface ReleaseRequest extends Encodable
     Validation validate(NetworkParameters parameters, SpendValidator validator);
 
     default PublicKey getOwner() {
-        return listLocks().getFirst().lock().owner();
+        return listLocks().getFirst().owner();
     }
 
     default int getCommitteeId() {
-        return listLocks().getFirst().lock().committeeId();
+        return listLocks().getFirst().committeeId();
     }
 
     default long computePartitionKey(NetworkId networkId) {
@@ -64,15 +69,17 @@ public sealed interface ReleaseRequest extends Encodable
     private static ReleaseRequest readWhole(int tag, ByteReader reader) {
         return switch (tag) {
             case ORDER_TAG -> ReleaseOrder.readFrom(reader);
+            case RECALL_TAG -> LockRecall.readFrom(reader);
             case REVERSED_PAYMENT_TAG -> new ReversedPayment(Payment.readFrom(reader), ReversalProof.readFrom(reader));
             default ->
-                throw new DecodeException("release request tag must be 1 or 2, or 3 at the top level, got " + tag);
+                throw new DecodeException("release request tag must be 1, 2 or 4, or 3 at the top level, got " + tag);
         };
     }
 
     private static void writeTagged(ByteWriter writer, ReleaseRequest request) {
         int tag = switch (request) {
             case ReleaseOrder _ -> ORDER_TAG;
+            case LockRecall _ -> RECALL_TAG;
             case ReversedPayment _ -> REVERSED_PAYMENT_TAG;
             case RangeSuffix _ -> RANGE_SUFFIX_TAG;
         };
@@ -82,8 +89,15 @@ public sealed interface ReleaseRequest extends Encodable
     /** The inputs of a payment that the ledger has reversed. */
     record ReversedPayment(Payment payment, ReversalProof proof) implements ReleaseRequest {
         @Override
-        public List<ProvenLock> listLocks() {
-            return payment.locks();
+        public List<Lock> listLocks() {
+            return payment.locks().stream().map(ProvenLock::lock).toList();
+        }
+
+        @Override
+        public List<Long> listLockNumbers() {
+            return payment.locks().stream()
+                    .map(proven -> proven.proof().getLockNumber())
+                    .toList();
         }
 
         @Override
@@ -114,8 +128,13 @@ public sealed interface ReleaseRequest extends Encodable
         }
 
         @Override
-        public List<ProvenLock> listLocks() {
+        public List<Lock> listLocks() {
             return List.of(whole.listLocks().get(rangeIndex));
+        }
+
+        @Override
+        public List<Long> listLockNumbers() {
+            return List.of(whole.listLockNumbers().get(rangeIndex));
         }
 
         @Override

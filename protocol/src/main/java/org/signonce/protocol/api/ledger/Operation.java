@@ -3,6 +3,7 @@ package org.signonce.protocol.api.ledger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payee;
@@ -58,6 +59,14 @@ public sealed interface Operation extends Encodable {
             case RegisterOperatorIdentity.TAG ->
                 new RegisterOperatorIdentity(PublicKey.readFrom(reader), PublicKey.readFrom(reader));
             case RevokeVotingKey.TAG -> new RevokeVotingKey(PublicKey.readFrom(reader));
+            case SetRecoveryKey.TAG ->
+                new SetRecoveryKey(
+                        PublicKey.readFrom(reader),
+                        PublicKey.readFrom(reader),
+                        reader.readOptional(ProvenLock::readFrom));
+            case RecoverOwner.TAG -> new RecoverOwner(PublicKey.readFrom(reader), PublicKey.readFrom(reader));
+            case SetComplianceKey.TAG -> new SetComplianceKey(PublicKey.readFrom(reader));
+            case SetFrozen.TAG -> new SetFrozen(PublicKey.readFrom(reader), reader.readBoolean());
             default -> throw new DecodeException("unknown operation tag " + tag);
         };
     }
@@ -312,6 +321,57 @@ public sealed interface Operation extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).write(spend).write(lock);
+        }
+    }
+
+    /** An operation on the authority over an owner's money. Partition 0 decides it, under rules version 5. */
+    sealed interface OwnerOrder extends Operation {}
+
+    /**
+     * Names the key that may {@linkplain RecoverOwner recover} {@code owner}. The owner signs the first one, and the current recovery
+     * key each later one.
+     *
+     * @param signerLock any lock of the signer, which exempts the operation from the limit on keys without money
+     */
+    record SetRecoveryKey(
+            PublicKey owner,
+            PublicKey recoveryKey,
+            @Nullable ProvenLock signerLock) implements OwnerOrder {
+        private static final int TAG = 48;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(owner).write(recoveryKey).writeOptional(signerLock);
+        }
+    }
+
+    /** Permanently moves the present and future money of {@code owner} to the account {@code newOwner}. Its recovery key signs. */
+    record RecoverOwner(PublicKey owner, PublicKey newOwner) implements OwnerOrder {
+        private static final int TAG = 49;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(owner).write(newOwner);
+        }
+    }
+
+    /** Names or replaces the key that may freeze owners. Freezes cover the locks of batches after the first one. The issuer signs. */
+    record SetComplianceKey(PublicKey complianceKey) implements OwnerOrder {
+        private static final int TAG = 50;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(complianceKey);
+        }
+    }
+
+    /** Freezes or unfreezes {@code owner}. The compliance key signs. */
+    record SetFrozen(PublicKey owner, boolean isFrozen) implements OwnerOrder {
+        private static final int TAG = 51;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(owner).writeBoolean(isFrozen);
         }
     }
 

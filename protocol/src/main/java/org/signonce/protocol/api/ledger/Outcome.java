@@ -14,7 +14,7 @@ public enum Outcome implements Encodable {
     APPLIED(1),
     /** The inputs are spent, and the payee's account or new lock receives the amount. */
     SETTLED(2),
-    /** The inputs are spent. The new lock's terms or amount were invalid, so its owner's account receives the amount. */
+    /** The inputs are spent. The new lock's terms or amount were invalid, or its owner is frozen or recovered, so its owner's account receives the amount. */
     SETTLED_TO_ACCOUNT(3),
     /** The inputs are spent. The spend was voided earlier, so the owner's account receives the amount. */
     RETURNED(4),
@@ -43,12 +43,12 @@ public enum Outcome implements Encodable {
     LOCK_MISMATCH(37),
     RANGE_OUT_OF_BOUNDS(38),
     WRONG_PARTITION(39),
-    /** The signer lacks the authority, or its reversal key has not yet reached this partition. */
+    /** The signer lacks the authority, is frozen or recovered, or its reversal key has not yet reached this partition. */
     UNAUTHORIZED(40),
     /** The available balance does not cover a debit, or a refund after the reversal window. */
     INSUFFICIENT_FUNDS(41),
     /**
-     * The committee of a new lock is not open, its amount exceeds the limit, or the fallback time has passed or is too distant. Also a new committee
+     * The committee of a new lock is not open, its amount exceeds the limit, its owner is frozen or recovered, or the fallback time has passed or is too distant. Also a new committee
      * that is below the policy, a change of the policy that the ledger does not permit, and a revoked reversal key.
      */
     INVALID_TERMS(42),
@@ -65,6 +65,12 @@ public enum Outcome implements Encodable {
     INVALID_EVIDENCE(49),
     /** An earlier refund of the spend has the same nonce and another amount. */
     REFUND_ID_REUSED(50),
+    /** The owner of a recovery, or of a replacement of a recovery key, has no recovery key. */
+    NO_RECOVERY_KEY(93),
+    /** A frozen owner tried to register a recovery key. */
+    OWNER_FROZEN(94),
+    /** The owner is already recovered to another key, or the new key is itself recovered. */
+    ALREADY_RECOVERED(95),
     /** The hold has a capture with another ID. */
     HOLD_CAPTURED(52),
     /** The hold is canceled or reversed. */
@@ -152,6 +158,9 @@ public enum Outcome implements Encodable {
                     IRREVERSIBLE,
                     BOND_FROZEN,
                     INVALID_EVIDENCE,
+                    NO_RECOVERY_KEY,
+                    OWNER_FROZEN,
+                    ALREADY_RECOVERED,
                     ALREADY_EXPIRED,
                     ALREADY_APPLIED,
                     REFERENCE_REUSED,

@@ -1,0 +1,57 @@
+package org.signonce.ledger.state.query;
+
+import org.jspecify.annotations.Nullable;
+import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.ledger.state.account.Restrictions;
+import org.signonce.ledger.state.command.PartitionSetup;
+import org.signonce.ledger.state.data.PartitionData;
+import org.signonce.ledger.state.lock.LockEntry;
+import org.signonce.ledger.state.lock.LockTable;
+import org.signonce.ledger.state.operation.OwnerOperations;
+import org.signonce.ledger.store.RowIndex;
+import org.signonce.protocol.api.ledger.OwnerRestriction;
+import org.signonce.protocol.api.ledger.OwnerStatus;
+import org.signonce.protocol.crypto.PublicKey;
+
+/** Describes the authority over an owner's money. */
+public record OwnerQueries(PartitionSetup setup, PartitionData data) {
+    public OwnerStatus getStatus(PublicKey owner) {
+        Restrictions restrictions = data.restrictions();
+        OwnerRestriction restriction = restrictions.getRestriction(owner);
+        PublicKey recoveryKey = findRecoveryKey(owner);
+        return new OwnerStatus(
+                owner,
+                restriction,
+                restriction.isRestricted() || recoveryKey != null || hasMoneyRecord(owner),
+                recoveryKey,
+                restrictions.findComplianceKey(),
+                restriction.isRestricted() ? sumUnspentCoins(owner, /* isRecalled= */ true) : 0,
+                restriction.isRestricted() ? sumUnspentCoins(owner, /* isRecalled= */ false) : 0);
+    }
+
+    private @Nullable PublicKey findRecoveryKey(PublicKey owner) {
+        if (setup.partition() == LedgerRouting.COORDINATOR_PARTITION) {
+            return new OwnerOperations(data).findRecoveryKey(owner);
+        }
+        Restrictions.Recovery recovery = data.restrictions().findRecovery(owner);
+        return recovery == null ? null : recovery.recoveryKey();
+    }
+
+    private boolean hasMoneyRecord(PublicKey owner) {
+        return data.accounts().hasHeldMoney(owner)
+                || data.accountHistory().hasMovements(owner)
+                || data.acquirers().findKey(owner) != null
+                || data.locks().findFirstRow(owner) != RowIndex.NO_ROW
+                || data.registry().getCommitteesById().keySet().stream()
+                        .anyMatch(committeeId -> data.returns().isCollecting(owner, committeeId));
+    }
+
+    private long sumUnspentCoins(PublicKey owner, boolean isRecalled) {
+        LockTable locks = data.locks();
+        return locks.streamRows(owner)
+                .filter(row -> data.recalledLocks().isRecalled(locks.getId(row)) == isRecalled)
+                .mapToObj(locks::getEntry)
+                .mapToLong(LockEntry::getUnspentAmount)
+                .sum();
+    }
+}

@@ -1,0 +1,32 @@
+package org.signonce.protocol.api.ledger;
+
+import java.util.List;
+import org.signonce.protocol.api.guarantor.LockRecall;
+import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.rpc.Access;
+import org.signonce.protocol.rpc.Method;
+
+/** The ledger's methods for frozen and recovered owners. */
+public final class OwnerMethods {
+    /** The most locks in a query for recalls, and in its answer. */
+    public static final int MAX_RECALLS = 128;
+
+    /** Takes an owner. Every partition answers for its own locks and accounts. */
+    public static final Method<PublicKey, OwnerStatus> GET_OWNER_STATUS = new Method<>(
+            630, "ledger.get_owner_status", Access.PUBLIC, PublicKey.CODEC, Codec.of(OwnerStatus::readFrom));
+
+    /**
+     * Leases recalled locks to the caller, and is a long poll while the partition has none. It takes the IDs of earlier locks whose
+     * remaining coins no release can return at present.
+     */
+    public static final Method<List<Hash>, List<LockRecall>> TAKE_RECALLS = new Method<>(
+            631,
+            "ledger.take_recalls",
+            Access.PUBLIC,
+            Hash.CODEC.toListCodec("lock count", MAX_RECALLS),
+            Codec.of(LockRecall::readFrom).toListCodec("recall count", MAX_RECALLS));
+
+    private OwnerMethods() {}
+}

@@ -1,0 +1,57 @@
+import { bool, type Hex, optional, struct, transform, varint } from "./codec.js";
+import { keyCodec } from "./crypto.js";
+import type { LockProof } from "./objects.js";
+
+/** Whether an owner is frozen, recovered, both or neither. */
+export type Restriction = {
+  isFrozen: boolean;
+  /** While the owner is frozen, the batch in which the issuer first named a compliance key, and otherwise 0. */
+  complianceHeight: bigint;
+  /** The account that receives the money of a recovered owner. */
+  newOwner: Hex | undefined;
+};
+
+export type OwnerStatus = {
+  owner: Hex;
+  restriction: Restriction;
+  /** Whether the ledger has a lock, an account or a registration of the owner. */
+  isKnown: boolean;
+  recoveryKey: Hex | undefined;
+  complianceKey: Hex | undefined;
+  /** For a restricted owner, the unspent coins of its recalled locks. */
+  recalledAmount: bigint;
+  /** For a frozen owner, the unspent coins of the locks that the freeze does not cover. */
+  uncoveredAmount: bigint;
+};
+
+export const NO_RESTRICTION: Restriction = { isFrozen: false, complianceHeight: 0n, newOwner: undefined };
+
+export const restrictionCodec = transform(
+  struct({ complianceHeight: varint, newOwner: optional(keyCodec) }),
+  (fields): Restriction => ({ isFrozen: fields.complianceHeight > 0n, ...fields }),
+  (restriction) => restriction,
+);
+
+export const ownerStatusCodec = struct<OwnerStatus>({
+  owner: keyCodec,
+  restriction: restrictionCodec,
+  isKnown: bool,
+  recoveryKey: optional(keyCodec),
+  complianceKey: optional(keyCodec),
+  recalledAmount: varint,
+  uncoveredAmount: varint,
+});
+
+export function isRestricted({ isFrozen, newOwner }: Restriction): boolean {
+  return isFrozen || newOwner !== undefined;
+}
+
+/** Returns whether the ledger recalls the lock with `proof`. A lock without one is new, so a freeze covers it. */
+export function coversLock(
+  { isFrozen, complianceHeight, newOwner }: Restriction,
+  proof: LockProof | undefined,
+): boolean {
+  if (newOwner !== undefined) return true;
+  if (!isFrozen || proof === undefined) return isFrozen;
+  return ("path" in proof ? proof.signedHeader.header.height : proof.lockNumber >> 32n) > complianceHeight;
+}

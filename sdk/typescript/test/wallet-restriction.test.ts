@@ -1,0 +1,37 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { NO_RESTRICTION, type Restriction } from "../src/owner-status.js";
+import { CallError } from "../src/transport.js";
+import { ANCHORS } from "./vectors.js";
+import { createInvoice, createOwnerStatus, createWallet, GET_OWNER_STATUS } from "./wallet-fixtures.js";
+
+test("a recovered wallet says so and signs nothing, also after a restart", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 500n);
+  const restriction: Restriction = { ...NO_RESTRICTION, newOwner: ANCHORS.ledgerKey };
+  transport.handlers[GET_OWNER_STATUS] = () => createOwnerStatus(wallet.publicKey, restriction);
+
+  const balance = await wallet.synchronize();
+
+  assert.deepEqual([balance.spendable, balance.blocked, balance.restriction], [0n, 500n, restriction]);
+  await assert.rejects((await openAfterCrash()).pay(createInvoice(1n)), { code: "recovered" });
+  await assert.rejects(wallet.sweep(ANCHORS.ledgerKey), { code: "recovered" });
+});
+
+test("a frozen wallet pays only from locks that precede the compliance key", async (context) => {
+  const { wallet, transport } = await createWallet(context, 500n);
+  const restriction: Restriction = { ...NO_RESTRICTION, isFrozen: true, complianceHeight: 1n };
+  transport.handlers[GET_OWNER_STATUS] = () => createOwnerStatus(wallet.publicKey, restriction);
+
+  assert.equal((await wallet.synchronize()).spendable, 500n);
+  await wallet.pay(createInvoice(500n));
+  await assert.rejects(wallet.pay(createInvoice(1n)), { code: "frozen" });
+});
+
+test("a ledger without the method restricts nobody", async (context) => {
+  const { wallet, transport } = await createWallet(context, 500n);
+  transport.handlers[GET_OWNER_STATUS] = () => {
+    throw new CallError("UNKNOWN_METHOD", "no method has ID 630");
+  };
+
+  assert.deepEqual((await wallet.synchronize()).restriction, NO_RESTRICTION);
+});
