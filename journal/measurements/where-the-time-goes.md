@@ -411,6 +411,10 @@ is a member of three quarters of its operator's shards. The quorum took about 15
 
 **Three of eight ledger partitions collapsed afterwards.** One had its event loop 96% busy for three minutes, also without load, while it decided about 1,000 items a second. The healthy ones decided 45,000 and drained in two minutes.
 
+## Run 8: ten minutes at the peak
+
+The question: does the whole first phase of `carvel.json` hold, with tables that keep growing, and is its history right? No run at the peak has been checked since lanes were added. The fleet is that of run 7, with the watchtowers beside mirrors instead of primaries.
+
 ## What stands in the way
 
 - **A guarantor's event loop also does its background work.** At the peak, copies, sweeps and checkpoints take it from 40 to over 60% once a node has 9 million locks, while half of the machine is idle. A commit waits for three such loops, and a vote for 36 operators.
