@@ -267,9 +267,10 @@ public final class HealthReporter {
 
     /** An overloaded gateway may be fast for the payments that it admits, but has no capacity for those of another. */
     private int getTailLatencyMillis() {
-        return isReady.getAsBoolean() && !isOverloaded()
-                ? controller.getTailLatencyMillis()
-                : WeightController.UNREADY_MILLIS;
+        if (!isReady.getAsBoolean()) {
+            return WeightController.UNREADY_MILLIS;
+        }
+        return isOverloaded() ? WeightController.OVERLOADED_MILLIS : controller.getTailLatencyMillis();
     }
 
     /** Returns the tail latency at the better of {@code backupLanes}. That of a lane is the median of its gateways. */

@@ -9,8 +9,11 @@ import org.signonce.protocol.api.gateway.GatewayWeight;
 final class WeightController {
     static final long UPDATE_INTERVAL_MILLIS = 100;
 
-    /** The tail latency of a gateway that is warming up, takes no payments or has no spare capacity. */
+    /** The tail latency of a gateway that is warming up or takes no payments. */
     static final int UNREADY_MILLIS = 1_000_000;
+
+    /** The tail latency of a gateway that has no spare capacity. */
+    static final int OVERLOADED_MILLIS = UNREADY_MILLIS / 2;
 
     /** These payments show when the gateway has recovered. */
     static final int MIN_PERCENT = 3;
@@ -70,10 +73,11 @@ final class WeightController {
     void updateWeight(boolean isReady, long alternativeMillis) {
         double tailMillis = getTailLatencyMillis();
         double targetMillis = Math.max(SAFE_SHARE * deadlineMillis, (double) alternativeMillis);
-        if (alternativeMillis >= HOPELESS_SHARE * deadlineMillis) {
-            percent = Math.min(GatewayWeight.FULL_PERCENT, percent + FAST_INCREASE_PERCENT);
-        } else if (!isReady) {
+        if (!isReady && alternativeMillis < UNREADY_MILLIS) {
+            // A higher weight would not relieve overloaded peers. It would make all terminals connect at once.
             percent = MIN_PERCENT;
+        } else if (alternativeMillis >= HOPELESS_SHARE * deadlineMillis) {
+            percent = Math.min(GatewayWeight.FULL_PERCENT, percent + FAST_INCREASE_PERCENT);
         } else if (tailMillis <= targetMillis) {
             percent = Math.min(GatewayWeight.FULL_PERCENT, percent + INCREASE_PERCENT);
         } else if (sinceUpdate.computeTailMillis(1) > targetMillis) {
