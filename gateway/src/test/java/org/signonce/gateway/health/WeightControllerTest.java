@@ -54,6 +54,15 @@ class WeightControllerTest {
         assertThat(controller.getPercent()).isEqualTo(GatewayWeight.FULL_PERCENT);
     }
 
+    @Test
+    void coldGatewayHasTheLeastWeightUnlessNoOtherIsReady() {
+        controller.updateWeight(false, WeightController.UNREADY_MILLIS);
+        assertThat(controller.getPercent()).isEqualTo(GatewayWeight.FULL_PERCENT);
+
+        controller.updateWeight(false, WeightController.OVERLOADED_MILLIS);
+        assertThat(controller.getPercent()).isEqualTo(WeightController.MIN_PERCENT);
+    }
+
     private void runUpdates(int updateCount, int latencyMillis, int alternativeMillis) {
         for (int update = 0; update < updateCount; update++) {
             controller.recordLatency(latencyMillis);
