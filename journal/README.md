@@ -113,6 +113,7 @@ and mark the entries that it supersedes.
 - [The cost of signatures and validation](decisions/signature-cost.md)
 - [Simulating the whole network](decisions/simulation.md)
 - [Why single stalls failed taps](decisions/single-stalls.md)
+- [Why a gateway's restart fails taps](decisions/gateway-restarts.md)
 - [Small locks and closed locks](decisions/small-and-closed-locks.md)
 - [A failover and a restart with 40 million locks](decisions/standby-copies.md)
 - [A guarantor's background work yields to votes](decisions/background-work.md)

@@ -106,4 +106,4 @@ which took 45 s. `chaos` kept the machine 80 to 86% busy during its restarts. So
 | f007e6aa | 726163128 | 0.776 | 0.22 | 12 |
 | abc06ca5 | 984904060 | 0.793 | 0.35 | 0 |
 
-Every second below 0.99 lay within 20 s after the run's one kill or restart of a gateway. Guarantors' restarts failed nothing, so my guess about their warm-up was wrong. The success drops at the kill, recovers, and drops again 10 to 14 s later. The cause was not isolated.
+Every second below 0.99 lay within 20 s after the run's one kill or restart of a gateway. Guarantors' restarts failed nothing, so my guess about their warm-up was wrong. The success drops at the kill, recovers, and drops again 10 to 14 s later. [Later runs isolated the causes](gateway-restarts.md).

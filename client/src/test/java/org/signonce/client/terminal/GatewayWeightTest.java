@@ -74,13 +74,34 @@ class GatewayWeightTest {
 
         gateways.weightPercentByGateway.put(ownGateway, 3);
         gateways.coldGateways.add(ownGateway);
-        dispatchForSeconds(20);
+        dispatchForSeconds(120);
         assertThat(destinations).containsOnlyOnce(ownGateway);
 
         gateways.weightPercentByGateway.clear();
         gateways.coldGateways.clear();
         dispatchForSeconds(5);
         assertThat(countOwnSelectionsOfThousand()).isEqualTo(1_000);
+    }
+
+    @Test
+    void rarelyConnectsInTheFirstSecondsOfAWarmUp() {
+        List<Endpoint> destinations = new ArrayList<>();
+        fixture.simulation.getNetwork().addObserver(message -> destinations.add(message.destination()));
+        int earlyProbeCount = 0;
+        for (int restart = 0; restart < 10; restart++) {
+            gateways.weightPercentByGateway.put(ownGateway, GatewayWeight.SILENT_PERCENT);
+            dispatchForSeconds(8);
+            gateways.weightPercentByGateway.put(ownGateway, 3);
+            gateways.coldGateways.add(ownGateway);
+            destinations.clear();
+            dispatchForSeconds(5);
+            earlyProbeCount += destinations.contains(ownGateway) ? 1 : 0;
+            gateways.weightPercentByGateway.clear();
+            gateways.coldGateways.clear();
+            dispatchForSeconds(5);
+        }
+
+        assertThat(earlyProbeCount).isLessThan(8);
     }
 
     @Test

@@ -78,7 +78,8 @@ final class WarmUpNetwork implements AutoCloseable {
                 builder.setIoThreadCount(1);
             }
             ProductionEnvironment environment = addEnvironment(builder);
-            runningNodes.put(spec, new RunningNode(environment, context.startNode(environment, NodeContext::createNode)));
+            runningNodes.put(
+                    spec, new RunningNode(environment, context.startNode(environment, NodeContext::createNode)));
         }
     }
 
@@ -88,12 +89,15 @@ final class WarmUpNetwork implements AutoCloseable {
     }
 
     List<NodeSpec> listRunningGateways() {
-        return deployment.listNodes(Role.GATEWAY).stream().filter(runningNodes::containsKey).toList();
+        return deployment.listNodes(Role.GATEWAY).stream()
+                .filter(runningNodes::containsKey)
+                .toList();
     }
 
     /** Ends the last gateway of the group without a hand-over. Further calls have no effect. */
     void crashLastGateway() {
-        RunningNode running = runningNodes.remove(deployment.listNodes(Role.GATEWAY).getLast());
+        RunningNode running =
+                runningNodes.remove(deployment.listNodes(Role.GATEWAY).getLast());
         if (running != null) {
             environments.remove(running.environment());
             running.environment().close();

@@ -22,7 +22,6 @@ import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
-import org.signonce.cluster.Role;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
