@@ -83,6 +83,10 @@ final class LedgerMetrics {
                     "Reads of the history for which the event loop has waited",
                     Partition::getBlockingLookupCount),
             new Gauge(
+                    "repeated_computations",
+                    "Times that the event loop has run a command or query again after a read of the history",
+                    Partition::getRepetitionCount),
+            new Gauge(
                     "uncommitted_bytes",
                     "Log bytes that are not yet durable on both nodes",
                     partition -> partition.getLog().getUncommittedBytes()),

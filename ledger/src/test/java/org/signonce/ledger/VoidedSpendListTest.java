@@ -89,6 +89,31 @@ class VoidedSpendListTest {
         assertThat(model.listReturnedIds(0)).isNotEmpty();
     }
 
+    /** After the restart, each spend of the page needs a read from the disk. */
+    @Test
+    void fullPageOfOldSpendsIsLoadedInOneRepetition() {
+        startLedger(1, VoidedSpendPage.MAX_SPENDS, FALLBACK_HEIGHT);
+        List<SignedSpend> taps = IntStream.range(0, VoidedSpendPage.MAX_SPENDS)
+                .mapToObj(offset -> ledger.createSpend(locks.getFirst(), offset, 1, merchants.getFirst()))
+                .toList();
+        List<SignedOperation> reversals = taps.stream()
+                .map(tap -> ledger.client.signOperation(new Operation.ReverseSigned(tap), acquirers.getFirst()))
+                .toList();
+        ledger.<List<Decision>>call(callback -> ledger.acquirerClient.submitOperations(reversals, callback));
+        ledger.simulation.runFor(Duration.ofSeconds(4));
+        ledger.restartAll();
+        ledger.simulation.runFor(Duration.ofSeconds(4));
+        int partition = ledger.getPartition(locks.getFirst());
+        LedgerNode primary = ledger.getNode(ledger.getPrimary(partition));
+        long initialCount = (long) primary.getStatus().get("repeated_computations");
+
+        VoidedSpendPage page = ledger.call(callback ->
+                ledger.acquirerClient.takeVoidedSpends(partition, createQuery(acquirers.getFirst()), callback));
+
+        assertThat(page.spends()).containsExactlyInAnyOrderElementsOf(taps);
+        assertThat(primary.getStatus()).containsEntry("repeated_computations", initialCount + 1);
+    }
+
     /** A release examines 1,024 spends of its lock at once, and the end of its batch the others. */
     @ParameterizedTest
     @ValueSource(ints = {1_024, 1_025, 1_500})

@@ -122,6 +122,10 @@ public final class Partition {
         return history.getBlockingLookupCount();
     }
 
+    public long getRepetitionCount() {
+        return history.getRepetitionCount();
+    }
+
     HistoryLoader createLoader() {
         return new HistoryLoader(store, () -> history, environment.getStorage().createIoQueue(), Runnable::run);
     }

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.signonce.ledger.state.spend.VoidedSpends;
-import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.api.ledger.VoidedSpendPage;
@@ -128,12 +127,8 @@ public final class ReturnService implements VoidedSpends.Listener {
                             .getReleasedTaps()
                             .listFinishingCommands(spendIds)
                             .forEach(partition::execute);
-                    List<SignedSpend> spends = spendIds.stream()
-                            .map(getVoidedSpends()::findSpend)
-                            .filter(Objects::nonNull)
-                            .toList();
                     return new VoidedSpendPage(
-                            spends,
+                            getVoidedSpends().findSpends(spendIds),
                             work.schedule.countUnheldSpends(),
                             backlogMillis,
                             nowMillis < work.congestedUntilMillis);

@@ -53,6 +53,7 @@ public final class HistoryFile {
 
     private boolean isRepeatable;
     private long blockingLookupCount;
+    private long repetitionCount;
     private long itemStartBytes;
 
     /** Without {@code log} and {@code writes}, it is for {@link #runBlocking} only, and just {@link #getAppenders} hold what is appended. */
@@ -79,6 +80,15 @@ public final class HistoryFile {
     /** Returns how often the event loop had to read from the disk, because a command made a lookup that was not prefetched. */
     public long getBlockingLookupCount() {
         return blockingLookupCount;
+    }
+
+    /** Returns how often a computation has missed, and had to run again. */
+    public long getRepetitionCount() {
+        return repetitionCount;
+    }
+
+    void countRepetition() {
+        repetitionCount++;
     }
 
     /** Appends {@code blob} and returns its pointer. */

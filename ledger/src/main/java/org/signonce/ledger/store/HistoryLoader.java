@@ -40,13 +40,15 @@ public final class HistoryLoader {
 
     /**
      * Repeats {@code computation} on the event loop until its lookups succeed, and passes the result to {@code callback},
-     * possibly inside this call. The only failure is {@code UNAVAILABLE}.
+     * possibly inside this call. The only failure is {@code UNAVAILABLE}. A loop over items must use {@link
+     * DataNotLoaded#forEach}, or the computation runs once for each item.
      */
     public <T> void compute(ReadSet readSet, Supplier<T> computation, Consumer<CallResult<T>> callback) {
         T value;
         try {
             value = history.get().run(readSet, /* canRepeat= */ true, computation);
         } catch (DataNotLoaded _) {
+            history.get().countRepetition();
             submit(readSet::loadMissedLookups, result -> {
                 switch (result) {
                     case CallResult.Success<ReadSet> _ -> compute(readSet, computation, callback);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.state.acquirer.Acquirer;
 import org.signonce.ledger.state.acquirer.Acquirers;
 import org.signonce.ledger.store.HistoryFile;
@@ -115,6 +116,13 @@ public final class VoidedSpends {
     public @Nullable SignedSpend findSpend(Hash spendId) {
         Entry entry = entriesBySpendId.get(spendId);
         return entry == null ? null : SignedSpend.readFrom(new ByteReader(networkId, history.read(entry.pointer)));
+    }
+
+    /** Returns those of {@code spendIds} that are listed. One round of the loader reads them all. */
+    public List<SignedSpend> findSpends(List<Hash> spendIds) {
+        return DataNotLoaded.mapEach(
+                spendIds.stream().filter(entriesBySpendId::containsKey).toList(),
+                spendId -> Objects.requireNonNull(findSpend(spendId)));
     }
 
     /** Returns the listed spends that overlap {@code coins}, among the oldest {@code maxCount} of their lock. */
