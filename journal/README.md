@@ -198,6 +198,7 @@ and mark the entries that it supersedes.
 - [A ledger partition that fell behind stayed behind](bugs/late-partition-stayed-late.md)
 - [The money of failed taps returned late](bugs/late-returns.md)
 - [Failed taps filled a ledger partition's event loop](bugs/ledger-loop-under-failed-taps.md)
+- [Gateways' queries for voided spends filled a partition's event loop](bugs/page-of-voided-spends-read-singly.md)
 - [A partition returned only 10,000 failed taps a second](bugs/ceiling-of-returns.md)
 - [The ledger halted or stalled on ordinary hosts](bugs/ledger-on-ordinary-hosts.md)
 - [Two lock IDs with one 128-bit prefix could get a second vote](bugs/lock-id-collisions.md)
