@@ -151,7 +151,7 @@ public final class Wallet implements AutoCloseable {
 
     /** Reads a key file that only its owner may read, with the {@linkplain KeyReader#getCurrent current reader}. */
     public static SigningKey readKey(Path keyFile) {
-        return KeyReader.getCurrent().readSigningKey(keyFile);
+        return SigningKey.fromSeed(KeyReader.getCurrent().readSecret(keyFile, IllegalArgumentException::new));
     }
 
     private static Wallet start(

@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.signonce.protocol.crypto.SigningKey;
@@ -70,10 +71,15 @@ public final class KeyReader {
 
     /** Reads a file that holds one 32-byte secret. */
     public byte[] readSecret(Path file) {
+        return readSecret(file, message -> new ConfigException(message, null));
+    }
+
+    /** @param createException gets the message for a file that is readable but holds no such secret */
+    public byte[] readSecret(Path file, Function<String, RuntimeException> createException) {
         String text = readText(file);
         if (!KeyEncryption.isHexSecret(text)) {
-            throw new ConfigException(
-                    "%s must hold 64 hexadecimal digits, or an encrypted Ed25519 key in PKCS #8".formatted(file), null);
+            throw createException.apply(
+                    "%s must hold 64 hexadecimal digits, or an encrypted Ed25519 key in PKCS #8".formatted(file));
         }
         return HexFormat.of().parseHex(text.strip());
     }
