@@ -1,7 +1,7 @@
 package org.signonce.runtime.simulated;
 
 /** Unwinds the stack of a process that crashes between two disk operations. */
-final class SimulatedCrash extends Error {
+public final class SimulatedCrash extends Error {
     private static final long serialVersionUID = 1L;
 
     SimulatedCrash() {

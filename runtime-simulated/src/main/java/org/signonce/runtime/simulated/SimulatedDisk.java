@@ -24,6 +24,7 @@ public final class SimulatedDisk implements Disk {
     private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<Consumer<Map<String, SimulatedFile>>> unsyncedEntries = new ArrayList<>();
     private int operationsUntilCrash = -1;
+    private boolean isCrashPending;
     private @Nullable SimulatedDisk secondDisk;
     private boolean isAbsent;
     private boolean isFull;
@@ -94,10 +95,17 @@ public final class SimulatedDisk implements Disk {
     /** Throws {@link SimulatedCrash} from the modifying operation after {@code count} more; -1 disables that. */
     void setOperationsUntilCrash(int count) {
         operationsUntilCrash = count;
+        isCrashPending = false;
+    }
+
+    /** Returns whether {@link SimulatedCrash} was thrown and the power is still on, as when a future has captured the error. */
+    boolean isCrashPending() {
+        return isCrashPending;
     }
 
     /** Keeps a random prefix of the unsynced directory changes and a random subset of the unsynced sectors. */
     void losePower(RandomGenerator random) {
+        isCrashPending = false;
         unsyncedEntries.subList(0, random.nextInt(unsyncedEntries.size() + 1)).forEach(c -> c.accept(durableFiles));
         unsyncedEntries.clear();
         double keepProbability = KEEP_PROBABILITIES[random.nextInt(KEEP_PROBABILITIES.length)];
@@ -202,7 +210,8 @@ public final class SimulatedDisk implements Disk {
         if (isAbsent) {
             throw new UncheckedIOException(new InjectedIoException("No such file or directory"));
         }
-        if (operationsUntilCrash >= 0 && --operationsUntilCrash < 0) {
+        if (isCrashPending || (operationsUntilCrash >= 0 && --operationsUntilCrash < 0)) {
+            isCrashPending = true;
             throw new SimulatedCrash();
         }
     }

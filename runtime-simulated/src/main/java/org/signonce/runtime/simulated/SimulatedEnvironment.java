@@ -196,6 +196,9 @@ public final class SimulatedEnvironment implements Environment {
         }
         try {
             task.run();
+            if (machine.getDisk().isCrashPending()) {
+                machine.losePower();
+            }
         } catch (SimulatedCrash _) {
             machine.losePower();
         } catch (RuntimeException exception) {

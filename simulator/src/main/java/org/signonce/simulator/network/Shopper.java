@@ -25,6 +25,7 @@ import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.simulated.Message;
+import org.signonce.runtime.simulated.SimulatedCrash;
 
 /** An honest owner whose wallets fund, renew and reclaim by themselves. */
 final class Shopper {
@@ -178,7 +179,7 @@ final class Shopper {
             onSuccess.accept(result);
         } else if (cause instanceof WalletException refusal) {
             testbed.counters.increment("wallet", refusal.getCode());
-        } else if (!(cause instanceof CallFailedException)) {
+        } else if (!(cause instanceof CallFailedException || cause instanceof SimulatedCrash)) {
             throw testbed.simulation.createFailure("a wallet operation failed: " + cause, cause);
         }
     }
