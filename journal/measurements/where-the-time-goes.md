@@ -415,6 +415,32 @@ is a member of three quarters of its operator's shards. The quorum took about 15
 
 The question: does the whole first phase of `carvel.json` hold, with tables that keep growing, and is its history right? No run at the peak has been checked since lanes were added. The fleet is that of run 7, with the watchtowers beside mirrors instead of primaries.
 
+### Result (f005f61a)
+
+**On hosts as busy as those of run 5, the success was 0.37 to 0.86, and I then broke the run,** so its history was not checked. The generators also ran with a JVM option that was [later rejected](../decisions/gateway-restarts.md#what-failed), and that costs them a quarter more CPU time.
+
+| Seconds | Success in each 10 s | p50, ms | Event |
+|---|---|---|---|
+| 0 to 60 | 0.37 to 0.68 | 181 to 209 | Not examined. The ramp had probably tipped some lanes over |
+| 60 to 280 | 0.48 to 0.86 | 176 to 207 | Three ledger partitions collapsed within the first two minutes |
+| 290 to 460 | 0.20 to 0.88 | 181 to 230 | I restarted all ledger primaries with a fix. My script left two of them down for 100 and 160 s, and a generator gave up |
+
+| From 60 to 120 s: median / 90th percentile / highest | Run 7 | Run 8 |
+|---|---|---|
+| Withheld from guarantors, percent | 2 / 9 / 50 | 7 / 34 / 58 |
+| A guarantor's commit, ms | 8 / 13 / 27 | 18 / 34 / 52 |
+| Withheld from gateways, percent | 2 / 6 / 29 | 7 / 32 / 51 |
+| The quorum at a gateway, ms | 50 / 54 / 62 | 88 / 99 / 105 |
+
+So background work no longer makes the commit grow with the tables, but busy hosts still double it. If a tenth of the machines lose a third of their time, a third of the operators have such a machine, and most of their shards wait for it.
+
+A profile of the three collapsed partitions had 79% of the loop in [one query that repeated itself for each spend](../bugs/page-of-voided-spends-read-singly.md). A change made just before run 7 had exposed it.
+With the fix and the same load, they decided 15,000 to 33,000 items a second instead of 2,000 to 3,000, for the minute that I could observe. The restart alone would also have helped for a while.
+
+## Two lanes again
+
+The question: with that fix, do the ledger's partitions recover from the loss of a site, and is the history right? Two lanes give a partition its full load. Each operator's four nodes share a machine with 4 cores, so the fleet has 81 machines and 328 cores.
+
 ## What stands in the way
 
 - **A guarantor's event loop also does its background work.** At the peak, copies, sweeps and checkpoints take it from 40 to over 60% once a node has 9 million locks, while half of the machine is idle. A commit waits for three such loops, and a vote for 36 operators.
