@@ -30,10 +30,10 @@ final class CommitteesCommand extends ApiCommand {
                         committee.path("members"),
                         "name",
                         "convicted",
-                        "revoked",
                         "bond",
                         "pending_claim_amount",
-                        "paid_claim_amount"));
+                        "paid_claim_amount",
+                        "revoked"));
             }
             output.printResult(answer, text.toString());
         }
