@@ -52,6 +52,9 @@ The warm-up's change, alternating. The first series has the first three changes 
 
 \* The host withheld about 200 CPU-seconds or more. A failed tap is retried up to twice, and each retry counts, so 3 s without acceptances cost about 9 s of taps.
 
+`ThreeSiteFaultTest` failed its case of a lost site and a starved survivor, with 0.9888 against 0.99, for a while after the first three changes. On f005f61a, five seeds have at least 0.9988, and the same figures with and without the first two changes.
+Which change caused the failure, and which ended it, was not isolated.
+
 ## What failed
 
 | Attempt | Result |

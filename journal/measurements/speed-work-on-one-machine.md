@@ -51,3 +51,22 @@ The last two had a contended host. On a quiet machine, the same three-site run h
 | 088ff1e5 | 391, 450 | 1, 1 | 213, 824 |
 
 **These runs cannot show whether the features stay within 3%.** The least contended run of each differs by +8.9%, but the load generator's CPU also rose by 18%, and the later commit's own runs differ by 15%.
+
+## Before the release
+
+Release 0.4.0 and ffdf3927, which has the code of f005f61a, alternated on 32 cores. `gates.json` ran for 30 s at 30,000/s, and for 15 s each at 40,000 and 50,000/s. The CPU time is that of the first 30 s, read from `/proc` and divided by the offered rate.
+
+| Commit | Seed | Host wait, s | Success at 30,000 | 40,000 | 50,000 | p50 / p99 at 30,000, ms | Servers, µs | Guarantors; gateways; ledger; watchtowers | Generator | Late returns |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | 660234229 | 17 | 0.99999 | 0.99999 | 0.43 | 77 / 110 | 412 | 230; 114; 55; 13 | 132 | Yes |
+| ffdf3927 | 936217866 | 44 | **0.83** | 1 | 0.77 | 39 / 231 | 449 | 223; 153; 61; 12 | 170 | No |
+| 0.4.0 | 983267400 | 49 | 0.99999 | 0.99999 | 0.56 | 72 / 104 | 367 | 207; 104; 45; 11 | 119 | Yes |
+| ffdf3927 | Not recorded | 145 | 1 | 1 | Failed | 39 to 41 / 81 to 136, in each 10 s | | | | Not checked |
+| 0.4.0 | 206260013 | 59 | 0.99999 | 0.99999 | 0.51 | 71 / 102 | 356 | 201; 100; 44; 11 | 114 | Yes |
+| ffdf3927 | 387201153 | 32 | 1 | 1 | 0.19 | 38 / 111 | 416 | 222; 136; 46; 12 | 145 | Yes |
+
+The fourth run reached the script's limit of 430 s during the check, so only its progress lines exist. No other run had another kind of violation or an unsettled transfer.
+
+**Every target is missed.** The median is half that of 0.4.0, the capacity is the same, and the servers take about 1.18 times the CPU time instead of 0.55. These runs are also worse than those of 604fd715 above, which had a p99 of 52 to 85 ms and
+114 to 125 µs in the gateways. **Neither that difference nor the stall at 30,000/s was isolated.** The candidates are the features since then, and the [warm-up's limit of two cores](../decisions/gateway-restarts.md), which can leave more compilation to the load.
+Three sites, `stalls` and `chaos` were not run on this commit.
