@@ -443,10 +443,11 @@ The question: with that fix, do the ledger's partitions recover from the loss of
 
 ## What stands in the way
 
-- **A guarantor's event loop also does its background work.** At the peak, copies, sweeps and checkpoints take it from 40 to over 60% once a node has 9 million locks, while half of the machine is idle. A commit waits for three such loops, and a vote for 36 operators.
-  That work must yield to votes or leave the loop. Twice as many nodes on the same machines would also halve each loop's load. Neither was tried. Test either with the replicas on separate, starved machines and with large tables.
-- **A lost site leaves exactly 36 operators**, so the most starved machine of 144 sets every tap's latency. The whole fleet has not run that phase, and two lanes failed it.
-- **A gateway's tunnel** is 75 to 88% busy at the peak, with packets.
-- **Load generators** fail their own taps when a host withholds over 30%, and 1,000 cores leave them no more headroom.
+- **One slow machine slows its whole operator.** With four nodes, each is a member of three quarters of the shards, and a commit waits for all three members. That is why busy hosts double the quorum, and why a lost site fails nine taps of ten.
+  The controller should replace a member whose acknowledgments are persistently later than its peers', as it replaces a silent one. The spare already has a standby copy. This was not built; it needs a rule against moving shards back and forth.
+- **A lane's three gateways have little headroom.** A gateway's loop is half busy at the peak and its tunnel 78%, mostly with the terminals' packets. One fault and one starved host in a burst exceed that, and every lane then waits for payment IDs.
+- **Failure multiplies the load.** A failed tap is tried again, reversed and returned, and the advice cannot throttle one lane.
+- **A guarantor's loop is still 60% busy** at 15 million locks. The spare reads two members, which doubles its work.
+- **Load generators** fail their own taps when a host withholds over 30%, and the runs at the peak needed 68 cores more than the target allows.
 - **Returns are late** when millions of taps have failed.
-- Ten minutes at the peak have not been completed, and twice the peak has not been run.
+- No run at the peak with lanes has had its history checked, ten minutes have not been completed, and twice the peak has not been run.
