@@ -30,7 +30,7 @@ Four others submitted bundles of 100, one at a time. It ran at 5-of-7 on six cor
 | Loop busy | 86 to 94% | 50 to 62% |
 | Loop busy in the 30 s after the last query | 83 to 95% | 11 to 13% |
 
-In a profile of the old code, these queries were 95% of the loop. The full-size partitions have no profile of that state, so the evidence that this was their cause is that the symptoms match.
+In a profile of the old code, these queries were 95% of the loop. In the [next full-size run](../measurements/where-the-time-goes.md#run-8-ten-minutes-at-the-peak), they were 79% of three collapsed partitions' loops.
 It cannot explain the [fourth run](late-partition-stayed-late.md), which preceded the optimization.
 
 ## Other computations that repeat often

@@ -44,3 +44,9 @@ group from accepting, which the time bound allows today.
 - **A refused revocation must stay refused.** Otherwise an operation signed before the registration could be replayed after it. The ledger stores the refusal, within its budget for keys without money.
 - **The new key needs a new name and a second bond.** Committees are immutable and names unique, and the old bond is liable until the old locks expire. The runbook runs both sets of nodes on the same machines.
 - A transfer to another wallet that has votes but no certificate when the (n - k + 1)th key is revoked cannot be voided or completed. It waits for the fallback time, as after so many convictions.
+
+## The polls' load on partition 0
+
+Every gateway asks partition 0 twice a second, which made `LaneScalingTest` fail: the busiest ledger node had 572 requests a second with nine lanes, where 546 are allowed. Only partition 0 knows a revocation before its batch, so that poll stays.
+Instead, gateways of a network with more than three partitions now poll a random one for the registry, and so learn a registration up to a batch later. With that test's batches of 2 s, the two polls are equally frequent.
+With batches of 30 s the registry's poll is rare, so **partition 0 still gains two requests a second for each gateway.** Pushing a revocation to the other partitions at once would remove that.

@@ -441,6 +441,14 @@ With the fix and the same load, they decided 15,000 to 33,000 items a second ins
 
 The question: with that fix, do the ledger's partitions recover from the loss of a site, and is the history right? Two lanes give a partition its full load. Each operator's four nodes share a machine with 4 cores, so the fleet has 81 machines and 328 cores.
 
+### Result (af003e41)
+
+It had 6 million wallets and 30,075/s for 250 s. **The history had no violation and nothing unsettled,** with 4.3 million failed taps, 8,511 races and 890,359 conflict probes. The ledger's outages extend the deadline of returns, and none was late.
+Both partitions decided up to 47,000 items a second, with mean receipts of about 1 s at most, and had drained within 100 s after the load.
+
+The hosts were the busiest of all runs. They withheld a median of 14 to 21% from the six gateways, about 60% from one of them throughout, and up to 58% from the generators. The success was 0.63 in the first 100 s, and 0.18 to 0.33 without the site.
+So this run says nothing about the speed of the code, and does not rule out a regression since run 7.
+
 ## What stands in the way
 
 - **One slow machine slows its whole operator.** With four nodes, each is a member of three quarters of the shards, and a commit waits for all three members. That is why busy hosts double the quorum, and why a lost site fails nine taps of ten.

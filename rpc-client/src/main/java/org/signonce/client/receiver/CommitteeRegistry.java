@@ -34,6 +34,13 @@ public final class CommitteeRegistry {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommitteeRegistry.class);
     private static final long MIN_POLL_INTERVAL_MILLIS = 500;
     private static final long MAX_POLL_INTERVAL_MILLIS = 10_000;
+
+    /**
+     * Partition 0 learns a registration up to a batch before the others, so a small network polls it. A larger one spreads its polls,
+     * because partition 0 also answers every gateway's polls for revoked keys.
+     */
+    private static final int MAX_PARTITIONS_OF_SMALL_NETWORK = 3;
+
     private static final int MAX_WAITING_CHECKS = 1024;
 
     /** Bounds the queries that payments of unknown committees cause. */
@@ -57,6 +64,7 @@ public final class CommitteeRegistry {
     private boolean isChecking;
     private Runnable changeListener = () -> {};
     private Runnable revocationListener = () -> {};
+    private final int preferredPartition;
     private int partition;
     private boolean isCurrent;
     private boolean hasLedgerAnswered;
@@ -70,6 +78,11 @@ public final class CommitteeRegistry {
         this.directory = directory;
         this.ledger = ledger;
         this.operatorListener = operatorListener;
+        int partitionCount = directory.ledgerPartitions().size();
+        this.preferredPartition = partitionCount <= MAX_PARTITIONS_OF_SMALL_NETWORK
+                ? 0
+                : environment.getRandom().nextInt(partitionCount);
+        this.partition = preferredPartition;
         directory.committees().forEach(committee -> committeesById.put(committee.id(), committee));
     }
 
@@ -228,9 +241,9 @@ public final class CommitteeRegistry {
             hasLedgerAnswered = true;
             changeListener.run();
         }
-        // Partition 0 learns registrations first, so the others only serve while it fails.
-        partition =
-                isAnswered ? 0 : (partition + 1) % directory.ledgerPartitions().size();
+        partition = isAnswered
+                ? preferredPartition
+                : (partition + 1) % directory.ledgerPartitions().size();
         environment.schedule(
                 Duration.ofMillis(isAnswered ? intervalMillis : MIN_POLL_INTERVAL_MILLIS), this::startPolling);
     }
