@@ -171,6 +171,23 @@ class LaneForwardingTest {
     }
 
     @Test
+    void forwardWithoutAnAnswerIsPendingAlsoIfTheNextOneMeetsAReversal() {
+        Payment payment = payer.signPaymentWithHome(0);
+        assertThat(fixture.submitPayment(0, fixture.createRequest(payment))).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(1);
+        fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment), true);
+        assertThat(fixture.submitPayment(4, fixture.createRequest(payment)))
+                .isEqualTo(PaymentOutcome.ofRefusal(RefusalCode.REVERSED));
+        fixture.simulation
+                .getNetwork()
+                .dropMessages(message -> message.source().equals(fixture.getGateway(3))
+                        && message.hasMethod(LaneMethods.FORWARD_PAYMENTS));
+
+        assertThat(fixture.submitPayment(0, fixture.createRequest(payment)))
+                .isEqualTo(PaymentOutcome.ofPending(RefusalCode.REVERSED));
+    }
+
+    @Test
     void slowPaymentCausesNoFurtherAttempt() {
         fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(220));
 

@@ -287,13 +287,18 @@ public final class PaymentForwarder {
             }
         }
 
-        /** One attempt's failure says nothing about another attempt. Only the final refusal of a tap holds for all. */
+        /**
+         * One attempt's failure says nothing about another attempt. Only the final refusal of a tap holds for all, except {@code REVERSED},
+         * because the other attempt may have settled before the reversal.
+         */
         private PaymentOutcome weakenOutcome(PaymentOutcome outcome) {
             RefusalCode refusal = outcome.refusal();
             if (refusal == null) {
                 return outcome.status() == PaymentOutcome.Status.TIMED_OUT ? PaymentOutcome.PENDING : outcome;
             }
-            return refusal.isRetryable() || request.credential() == null ? PaymentOutcome.ofPending(refusal) : outcome;
+            return refusal.isRetryable() || refusal == RefusalCode.REVERSED || request.credential() == null
+                    ? PaymentOutcome.ofPending(refusal)
+                    : outcome;
         }
     }
 
