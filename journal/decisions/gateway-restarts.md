@@ -1,6 +1,6 @@
 # Why a gateway's restart fails taps
 
-**The target of `stalls`, 0.999 overall and 0.99 in every 10 s, is not met.** The causes are isolated, and the rejoin fails fewer taps. The kill still fails nearly all taps for 2 to 3 s when the terminals and the servers share a machine.
+**The target of `stalls`, 0.999 overall and 0.99 in every 10 s, is not met.** The causes are isolated. The kill still fails nearly all taps for 2 to 3 s when the terminals and the servers share a machine.
 
 ## Problem
 
@@ -54,6 +54,12 @@ The warm-up's change, alternating. The first series has the first three changes 
 
 `ThreeSiteFaultTest` failed its case of a lost site and a starved survivor, with 0.9888 against 0.99, for a while after the first three changes. On f005f61a, five seeds have at least 0.9988, and the same figures with and without the first two changes.
 Which change caused the failure, and which ended it, was not isolated.
+
+## The warm-up's limit was removed
+
+Commit e3d438f0 has the limit, with the crash of a private gateway, and a later commit reverts it. In the [next comparison with 0.4.0](../measurements/speed-work-on-one-machine.md#before-the-release), one run of three had a success of 0.83 in its first phase
+and 1.0 at a higher rate afterwards, and the gateways took 136 to 153 µs instead of 114 to 125. Both multi-machine runs with the limit also began worse than they continued, although on busy hosts.
+**None of this isolates the limit, and the code without it was not measured again.** But steady traffic matters more than a rejoin that misses its target either way. Compare the two alternately before restoring it.
 
 ## What failed
 

@@ -44,14 +44,6 @@ public final class WarmUp {
 
     private static final long READY_POLL_INTERVAL_MILLIS = 50;
 
-    /** More would take cores from the node's own work, and from the other nodes of its machine. */
-    private static final int MAX_CORE_COUNT = 2;
-
-    private static final long BUDGET_POLL_INTERVAL_MILLIS = 10;
-
-    /** A gateway of the private network crashes after so many payments, so that the first real crash of a peer invalidates less code. */
-    private static final int PAYMENTS_BEFORE_CRASH = 2_000;
-
     private WarmUp() {}
 
     /** Blocks for about {@link #TIMEOUT} at most. A failure only leaves the node slower at first, so it is logged. */
@@ -71,7 +63,6 @@ public final class WarmUp {
                     role,
                     context.getDataDirectory().resolve(DIRECTORY_NAME),
                     PAYMENT_COUNT,
-                    MAX_CORE_COUNT,
                     startNanos + TIMEOUT.toNanos());
             LOG.info("Warmed up with {} payments in {} ms", paymentCount, (System.nanoTime() - startNanos) / 1_000_000);
         } catch (IOException | RuntimeException exception) {
@@ -81,11 +72,8 @@ public final class WarmUp {
         }
     }
 
-    /**
-     * Returns how many payments succeeded. It uses {@code directory} for the network's files, and deletes it. The payments pause while the
-     * process uses more than {@code maxCoreCount} cores.
-     */
-    public static int runPayments(Role role, Path directory, int minPaymentCount, int maxCoreCount, long deadlineNanos)
+    /** Returns how many payments succeeded. It uses {@code directory} for the network's files, and deletes it. */
+    public static int runPayments(Role role, Path directory, int minPaymentCount, long deadlineNanos)
             throws IOException, InterruptedException {
         Topology topology = WarmUpNetwork.createTopology(role);
         Directories.deleteRecursively(directory);
@@ -106,15 +94,7 @@ public final class WarmUp {
             int paymentCount = 0;
             int roundIndex = 0;
             var compiler = new CompilerActivity();
-            var budget = CpuBudget.forProcess(maxCoreCount);
             while ((compiler.isBusy() || paymentCount < minPaymentCount) && System.nanoTime() - deadlineNanos < 0) {
-                if (budget.isExceeded()) {
-                    Thread.sleep(BUDGET_POLL_INTERVAL_MILLIS);
-                    continue;
-                }
-                if (isGateway && paymentCount >= PAYMENTS_BEFORE_CRASH) {
-                    network.crashLastGateway();
-                }
                 int roundSize = ROUND_SIZES.get(roundIndex++ % ROUND_SIZES.size());
                 if (paymentCount >= minPaymentCount) {
                     Thread.sleep(ROUND_INTERVAL_MILLIS);

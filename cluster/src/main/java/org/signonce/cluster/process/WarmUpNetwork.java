@@ -32,9 +32,7 @@ final class WarmUpNetwork implements AutoCloseable {
     private final Deployment deployment;
     private final NetworkDirectory directory;
     private final List<ProductionEnvironment> environments = new ArrayList<>();
-    private final Map<NodeSpec, RunningNode> runningNodes = new LinkedHashMap<>();
-
-    private record RunningNode(ProductionEnvironment environment, Node node) {}
+    private final Map<ProductionEnvironment, Node> nodesByEnvironment = new LinkedHashMap<>();
 
     /** Generates the network's files in {@code path}. */
     WarmUpNetwork(Path path, Topology topology, PortReservation ports) throws IOException {
@@ -72,36 +70,15 @@ final class WarmUpNetwork implements AutoCloseable {
         for (NodeSpec spec : nodes) {
             NodeContext context = NodeContext.load(deployment.getConfigFile(spec));
             NodeInitializer.initialize(context, NodeInitializer.Mode.GENESIS);
-            EnvironmentBuilder builder =
-                    context.createEnvironmentBuilder(LogConfigurator.WARM_UP_THREAD_PREFIX + spec.name());
-            if (spec.role() == Role.GATEWAY) {
-                builder.setIoThreadCount(1);
-            }
-            ProductionEnvironment environment = addEnvironment(builder);
-            runningNodes.put(
-                    spec, new RunningNode(environment, context.startNode(environment, NodeContext::createNode)));
+            ProductionEnvironment environment = addEnvironment(
+                    context.createEnvironmentBuilder(LogConfigurator.WARM_UP_THREAD_PREFIX + spec.name()));
+            nodesByEnvironment.put(environment, context.startNode(environment, NodeContext::createNode));
         }
     }
 
     boolean isReady() {
-        return runningNodes.values().stream()
-                .allMatch(running -> running.environment().callOnLoop(running.node()::isReady));
-    }
-
-    List<NodeSpec> listRunningGateways() {
-        return deployment.listNodes(Role.GATEWAY).stream()
-                .filter(runningNodes::containsKey)
-                .toList();
-    }
-
-    /** Ends the last gateway of the group without a hand-over. Further calls have no effect. */
-    void crashLastGateway() {
-        RunningNode running =
-                runningNodes.remove(deployment.listNodes(Role.GATEWAY).getLast());
-        if (running != null) {
-            environments.remove(running.environment());
-            running.environment().close();
-        }
+        return nodesByEnvironment.entrySet().stream()
+                .allMatch(entry -> entry.getKey().callOnLoop(entry.getValue()::isReady));
     }
 
     ProductionEnvironment createClientEnvironment() {
@@ -113,9 +90,9 @@ final class WarmUpNetwork implements AutoCloseable {
     public void close() {
         try {
             // A graceful stop also ends the threads of the shard map's consensus.
-            CompletableFuture.allOf(runningNodes.values().stream()
-                            .map(running -> running.environment()
-                                    .<Boolean>submit(done -> running.node().stop(() -> done.accept(true))))
+            CompletableFuture.allOf(nodesByEnvironment.entrySet().stream()
+                            .map(entry -> entry.getKey()
+                                    .<Boolean>submit(done -> entry.getValue().stop(() -> done.accept(true))))
                             .toArray(CompletableFuture<?>[]::new))
                     .orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .join();
@@ -125,7 +102,7 @@ final class WarmUpNetwork implements AutoCloseable {
     }
 
     private ProductionEnvironment addEnvironment(EnvironmentBuilder builder) {
-        environments.add(builder.setWorkerCount(1).build());
+        environments.add(builder.build());
         return environments.getLast();
     }
 }

@@ -22,6 +22,7 @@ import org.signonce.client.guarantor.VoteOutcome;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.AdvisedPayments;
@@ -113,32 +114,33 @@ final class WarmUpTraffic {
         });
     }
 
-    /** Sends taps to the next gateway in turn, one per request, and returns how many were accepted. */
+    /** Sends taps to every gateway, one per request, and returns how many were accepted. */
     int submitTaps(int roundSize) {
-        List<NodeSpec> nodes = network.listRunningGateways();
+        List<NodeSpec> nodes = network.getDeployment().listNodes(Role.GATEWAY);
+        nodes.forEach(node -> httpChannels.computeIfAbsent(node, this::connectHttp));
         boolean hasFailure = ++roundCount % ROUNDS_PER_FAILURE == 0;
-        NodeSpec node = nodes.get(roundCount % nodes.size());
-        Channel httpChannel = httpChannels.computeIfAbsent(node, this::connectHttp);
         if (hasFailure) {
-            Channel channel = connectHttp(node);
+            Channel channel = connectHttp(nodes.getFirst());
             environment.runOnLoop(() -> postTap(channel, 1, "close"));
         }
         return environment.<Integer>await(callback -> {
-            var round = new Round(roundSize, callback);
-            if (hasFailure) {
-                environment.getNetwork().closeIdleConnection(node.toEndpoint());
-                environment
-                        .getNetwork()
-                        .call(
-                                node.toEndpoint(),
-                                GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE,
-                                new AdvisedPayments(List.of(), AdvisedOutcomes.ADMIT_ALL),
-                                TIMEOUT,
-                                _ -> {});
-            }
-            postTap(httpChannel, TIMEOUT_MILLIS, "keep-alive");
-            for (int index = 0; index < roundSize; index++) {
-                submitTap(node.toEndpoint(), hasFailure && index == 0 ? 1 : TIMEOUT_MILLIS, round);
+            var round = new Round(nodes.size() * roundSize, callback);
+            for (NodeSpec node : nodes) {
+                if (hasFailure) {
+                    environment.getNetwork().closeIdleConnection(node.toEndpoint());
+                    environment
+                            .getNetwork()
+                            .call(
+                                    node.toEndpoint(),
+                                    GatewayMethods.SUBMIT_PAYMENTS_WITH_ADVICE,
+                                    new AdvisedPayments(List.of(), AdvisedOutcomes.ADMIT_ALL),
+                                    TIMEOUT,
+                                    _ -> {});
+                }
+                postTap(Objects.requireNonNull(httpChannels.get(node)), TIMEOUT_MILLIS, "keep-alive");
+                for (int index = 0; index < roundSize; index++) {
+                    submitTap(node.toEndpoint(), hasFailure && index == 0 ? 1 : TIMEOUT_MILLIS, round);
+                }
             }
         });
     }

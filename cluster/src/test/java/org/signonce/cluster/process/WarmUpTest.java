@@ -32,11 +32,7 @@ class WarmUpTest {
         // The start of the network counts against the timeout, and takes longer on a busy machine.
         int timeoutSeconds = 5;
         while (WarmUp.runPayments(
-                        role,
-                        warmUpDirectory,
-                        1,
-                        Runtime.getRuntime().availableProcessors(),
-                        System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds))
+                        role, warmUpDirectory, 1, System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds))
                 == 0) {
             timeoutSeconds *= 2;
             assertThat(timeoutSeconds)

@@ -125,7 +125,6 @@ final class LocalTraffic implements TrafficSource {
                     Role.GATEWAY,
                     context.resolveScratchDirectory("warm-up"),
                     WARM_UP_PAYMENTS,
-                    Runtime.getRuntime().availableProcessors(),
                     System.nanoTime() + WARM_UP_TIMEOUT.toNanos());
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
