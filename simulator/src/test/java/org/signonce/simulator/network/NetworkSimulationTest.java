@@ -2,6 +2,7 @@ package org.signonce.simulator.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.Arrays;
@@ -44,6 +45,14 @@ class NetworkSimulationTest {
                 .containsKeys(Arrays.stream(FaultKind.values())
                         .map(kind -> "fault." + kind.name().toLowerCase(Locale.ROOT))
                         .toArray(String[]::new));
+    }
+
+    /** An operator holds only an interval for the contested coins, and the colluder withholds its statement. */
+    @Test
+    void shouldReturnOrExcuseTheCoinsOfTwoDevicesAtFourOfFive() {
+        expectFailure(
+                "coins that two devices have signed wait for the fallback time",
+                () -> NetworkSimulation.runSeed(5_200_255));
     }
 
     @Test
