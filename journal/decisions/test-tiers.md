@@ -28,7 +28,7 @@ The run later took 18 to 20 minutes, of which `RollingUpgradeTest` took about 12
 
 On 16 cores or more, `scripts/test` now builds once and then starts two Maven processes. One runs the system tests, with
 `RollingUpgradeTest` and `AdversarySystemTest` first. The other runs the unit tests, three modules at a time and under `nice`, so that nodes get the cores first.
-By calculation this removes the three minutes of waiting and the last two minutes, which leaves 13 to 14. The whole run was not timed for this entry.
+By calculation this removes the three minutes of waiting and the last two minutes, which leaves 13 to 14. Beside other work that kept the load average above 100, the whole run took 21.5 minutes: 15.4 for the system tests, and the unit tests, with their lower priority, finished last.
 
 | Option | Why not |
 |---|---|
