@@ -291,6 +291,7 @@ and mark the entries that it supersedes.
 ## Measurements
 
 - [Fault audit of 0.3.0](measurements/audit-of-0.3.0.md)
+- [Fault audit of 0.5.0](measurements/audit-of-0.5.0.md)
 - [Audit of the payment rules](measurements/audit-of-payment-rules.md)
 - [Attacks and the audit](measurements/audit.md)
 - [The baseline](measurements/baseline.md)
