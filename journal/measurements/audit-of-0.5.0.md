@@ -100,7 +100,7 @@ One run of `gates.json` at `e594d2b6`, with seed 9301, 20,000 taps/s for 100 s a
 | `scripts/measure-mints` | 10,000 mints were confirmed after 33.5 s, of which the confirmation depth takes about 30. Their repetition minted nothing, and took 5.7 s |
 | `scripts/measure-freezes` | 1,000 owners were frozen, with empty locks, after 5.2 s, and unfrozen after 5.4 s |
 
-The mints fell into the measured interval. **The freeze did not:** it ran at the full rate, but ended 2 s before the warm-up did, so the taps' success does not cover it.
+The mints fell into the measured interval. **The freeze did not:** it ran at the full rate, but ended 2 s before the warm-up did, so the taps' success does not cover it. The checker's counters do include the warm-up: its 5,977 failed taps equal the 5,977 that the workload aborted on purpose, so no other tap failed during the freeze either.
 
 ## Runs before the audit
 
