@@ -91,7 +91,8 @@ public final class LedgerNode implements Node {
                                 .encode(),
                         new Command.ScheduleRules(2, 1).encode(),
                         new Command.ScheduleRules(3, 1).encode(),
-                        new Command.ScheduleRules(5, 1).encode()),
+                        new Command.ScheduleRules(5, 1).encode(),
+                        new Command.ScheduleRules(6, 1).encode()),
                 onDurable);
     }
 

@@ -217,7 +217,7 @@ class AcquirerActivationTest {
         }
 
         ledger.awaitConfirmed(ledger.getSealedHeight() + 2);
-        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(5);
+        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(6);
         keysByAccount.forEach((account, key) -> {
             var query = new ReversalKeyQuery(key, null, 8);
             assertThat(Stream.of(0, 1, 2)

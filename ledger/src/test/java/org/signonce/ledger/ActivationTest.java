@@ -403,21 +403,39 @@ class ActivationTest {
         assertThat(ledger.getSpendDetails(pendingClaim).bondPaidAmount()).isEqualTo(60);
     }
 
-    private void awaitNewestRules() {
+    @Test
+    void version6StartsInAllPartitionsOnceTheLastMirrorIsUpgraded() {
+        startOldLedger(2, 3, 5);
         ledger.awaitConfirmed(ledger.getSealedHeight() + 6);
         assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(5);
+
+        ledger.oldVersionMachines.clear();
+        ledger.restartAll();
+        awaitNewestRules();
+        ledger.restartAll();
+
+        assertThat(Stream.of(0, 1, 2).map(ledger::getPolicy)).allMatch(policy -> policy.rulesVersion() == 6);
     }
 
-    /** Starts a new ledger with the log that release 0.4.0 creates. One mirror keeps it from starting version 5. */
+    private void awaitNewestRules() {
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 6);
+        assertThat(ledger.getPolicy(0).rulesVersion()).isEqualTo(6);
+    }
+
+    /** Starts a new ledger with the log that release 0.4.0 creates. */
     private void startVersion4Ledger() {
+        startOldLedger(2, 3);
+    }
+
+    /** Starts a new ledger whose log schedules {@code rulesVersions}. One mirror keeps it from starting version 5 or 6. */
+    private void startOldLedger(int... rulesVersions) {
         ledger = new SimulatedLedger(new TestNetwork(1, 5, 7), 1, 3, 1);
         ledger.machines.forEach(SimulatedMachine::kill);
         for (SimulatedMachine machine : ledger.machines) {
-            List<byte[]> records = List.of(
-                    Command.Genesis.of(ledger.directory, ledger.machines.indexOf(machine) / 2)
-                            .encode(),
-                    new Command.ScheduleRules(2, 1).encode(),
-                    new Command.ScheduleRules(3, 1).encode());
+            List<byte[]> records = new ArrayList<>();
+            records.add(Command.Genesis.of(ledger.directory, ledger.machines.indexOf(machine) / 2)
+                    .encode());
+            IntStream.of(rulesVersions).forEach(version -> records.add(new Command.ScheduleRules(version, 1).encode()));
             machine.replaceDisk(new SimulatedDisk());
             ledger.simulation.awaitCompletion(
                     onDurable -> MirroredLog.create(machine.boot().getStorage(), records, onDurable));

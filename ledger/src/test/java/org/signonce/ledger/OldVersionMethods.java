@@ -9,7 +9,7 @@ import org.signonce.runtime.rpc.Network;
 
 /** Makes a node look to its peers and clients as if it lacked the rules from version 3 on. */
 final class OldVersionMethods {
-    private static final Set<Integer> ADDED_METHOD_IDS = Set.of(333, 334, 346, 347, 365, 388, 387);
+    private static final Set<Integer> ADDED_METHOD_IDS = Set.of(333, 334, 346, 347, 365, 388, 387, 760);
 
     private OldVersionMethods() {}
 

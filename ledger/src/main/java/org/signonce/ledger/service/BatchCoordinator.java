@@ -45,7 +45,7 @@ public final class BatchCoordinator {
     private final NetworkParameters parameters;
     private final Histogram sealDuration;
 
-    /** The nodes that answered the newest probe for rules version 5. */
+    /** The nodes that answered the newest probe for rules version 6. */
     private final Set<Endpoint> upgradedNodes = new HashSet<>();
 
     private boolean areRulesAnnounced;
@@ -78,7 +78,7 @@ public final class BatchCoordinator {
 
     /** Tells all partitions about a seal that is committed here, and schedules the next batch. */
     private void announceSeal(BatchMethods.Seal seal) {
-        if (getRulesHeight(5) == 0) {
+        if (getRulesHeight(6) == 0) {
             probeNodes();
         }
         long height = seal.height() + 1;
@@ -100,7 +100,7 @@ public final class BatchCoordinator {
         for (Endpoint node : listNodes()) {
             environment
                     .getNetwork()
-                    .call(node, BatchMethods.SCHEDULE_RULES_5, 0L, BatchMethods.CALL_TIMEOUT, result -> {
+                    .call(node, BatchMethods.SCHEDULE_RULES_6, 0L, BatchMethods.CALL_TIMEOUT, result -> {
                         if (result instanceof CallResult.Success<Empty>) {
                             upgradedNodes.add(node);
                         }
@@ -118,7 +118,7 @@ public final class BatchCoordinator {
     /** Runs batch {@code height} once every partition has logged the height of each scheduled rules version. */
     private void announceRules(long height) {
         // Each partition starts version 4 by itself.
-        for (int version : List.of(2, 3, 5)) {
+        for (int version : List.of(2, 3, 5, 6)) {
             if (getRulesHeight(version) == 0 && upgradedNodes.containsAll(listNodes())) {
                 // After a restart, some partitions may already have opened batch height + 1.
                 partition.execute(new Command.ScheduleRules(version, height + 2));
@@ -131,7 +131,8 @@ public final class BatchCoordinator {
             return;
         }
         areRulesAnnounced = true;
-        Runnable announceVersion5 = () -> announceVersion(5, BatchMethods.SCHEDULE_RULES_5, () -> runBatch(height));
+        Runnable announceVersion6 = () -> announceVersion(6, BatchMethods.SCHEDULE_RULES_6, () -> runBatch(height));
+        Runnable announceVersion5 = () -> announceVersion(5, BatchMethods.SCHEDULE_RULES_5, announceVersion6);
         Runnable announceVersion3 = () -> announceVersion(3, BatchMethods.SCHEDULE_RULES_3, announceVersion5);
         partition.getLog().awaitCommitted(() -> announceVersion(2, BatchMethods.SCHEDULE_RULES_2, announceVersion3));
     }

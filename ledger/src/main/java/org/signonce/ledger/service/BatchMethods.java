@@ -83,6 +83,10 @@ final class BatchMethods {
     static final Method<Long, Empty> SCHEDULE_RULES_5 = new Method<>(
             365, "ledger.schedule_rules_5", Access.SAME_ORGANIZATION, LedgerMethods.NUMBER_CODEC, Empty.CODEC);
 
+    /** The same for rules version 6. */
+    static final Method<Long, Empty> SCHEDULE_RULES_6 = new Method<>(
+            760, "ledger.schedule_rules_6", Access.SAME_ORGANIZATION, LedgerMethods.NUMBER_CODEC, Empty.CODEC);
+
     private BatchMethods() {}
 
     /** Repeats a call without limit: a batch needs every partition, so the ledger stalls until all are back. */

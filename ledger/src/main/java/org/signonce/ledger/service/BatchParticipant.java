@@ -60,6 +60,7 @@ public final class BatchParticipant {
         serve(BatchMethods.SCHEDULE_RULES_2, (height, responder) -> handleScheduleRules(2, height, responder));
         serve(BatchMethods.SCHEDULE_RULES_3, (height, responder) -> handleScheduleRules(3, height, responder));
         serve(BatchMethods.SCHEDULE_RULES_5, (height, responder) -> handleScheduleRules(5, height, responder));
+        serve(BatchMethods.SCHEDULE_RULES_6, (height, responder) -> handleScheduleRules(6, height, responder));
     }
 
     private <Q, R> void serve(Method<Q, R> method, BiConsumer<Q, Responder<R>> handler) {

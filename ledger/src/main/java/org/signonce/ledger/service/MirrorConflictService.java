@@ -1,6 +1,7 @@
 package org.signonce.ledger.service;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -55,9 +56,9 @@ public final class MirrorConflictService {
     }
 
     public void start() {
-        environment
-                .getNetwork()
-                .register(BatchMethods.SCHEDULE_RULES_5, (_, _, responder) -> responder.respond(Empty.INSTANCE));
+        for (Method<Long, Empty> probe : List.of(BatchMethods.SCHEDULE_RULES_5, BatchMethods.SCHEDULE_RULES_6)) {
+            environment.getNetwork().register(probe, (_, _, responder) -> responder.respond(Empty.INSTANCE));
+        }
         serveQuery(
                 OverlapMethods.FIND_OVERLAPS,
                 (ranges, callback) -> indexer.submitLookup(

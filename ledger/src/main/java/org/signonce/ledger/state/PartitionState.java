@@ -374,6 +374,10 @@ public final class PartitionState {
             data.restrictions().save(writer);
             data.recalledLocks().save(writer);
         }
+        // Until version 6 is scheduled, release 0.5.0 can read the snapshot.
+        if (data.rules().getFirstHeight(6) != 0) {
+            writer.write(new Command.ScheduleRules(6, data.rules().getFirstHeight(6)));
+        }
     }
 
     /**
@@ -403,6 +407,9 @@ public final class PartitionState {
             data.registry().getIdentities().restore(reader);
             data.restrictions().restore(reader);
             data.recalledLocks().restore(reader);
+        }
+        if (reader.getRemaining() > 0) {
+            data.rules().scheduleVersion((Command.ScheduleRules) Command.CODEC.read(reader));
         }
     }
 

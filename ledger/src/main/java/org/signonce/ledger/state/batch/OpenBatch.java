@@ -93,6 +93,10 @@ public final class OpenBatch {
         return rules.isVersion2(height);
     }
 
+    public boolean isVersion6() {
+        return rules.isVersion6(height);
+    }
+
     public boolean isVersion5() {
         return rules.isVersion5(height);
     }

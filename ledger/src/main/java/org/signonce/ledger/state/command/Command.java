@@ -65,6 +65,7 @@ public sealed interface Command extends Encodable {
             case ScheduleRules.VERSION_3_TAG -> new ScheduleRules(3, reader.readVarint());
             case ScheduleRules.VERSION_4_TAG -> new ScheduleRules(4, reader.readVarint());
             case ScheduleRules.VERSION_5_TAG -> new ScheduleRules(5, reader.readVarint());
+            case ScheduleRules.VERSION_6_TAG -> new ScheduleRules(6, reader.readVarint());
             case RegisterGenesisAcquirer.TAG ->
                 new RegisterGenesisAcquirer(
                         new Operation.RegisterAcquirer(PublicKey.readFrom(reader), PublicKey.readFrom(reader)));
@@ -359,7 +360,8 @@ public sealed interface Command extends Encodable {
         private static final int VERSION_3_TAG = 16;
         private static final int VERSION_4_TAG = 33;
         private static final int VERSION_5_TAG = 35;
-        private static final int[] TAGS = {VERSION_2_TAG, VERSION_3_TAG, VERSION_4_TAG, VERSION_5_TAG};
+        private static final int VERSION_6_TAG = 60;
+        private static final int[] TAGS = {VERSION_2_TAG, VERSION_3_TAG, VERSION_4_TAG, VERSION_5_TAG, VERSION_6_TAG};
 
         public ScheduleRules {
             Arguments.requireInRange("version", version, 2, Rules.NEWEST_VERSION);

@@ -12,7 +12,7 @@ import org.signonce.protocol.codec.ByteWriter;
  * of an earlier release replays to the batches that were signed.
  */
 public final class Rules {
-    public static final int NEWEST_VERSION = 5;
+    public static final int NEWEST_VERSION = 6;
 
     /** A reserve is summed per payee and period, and a reversal window spans at most this many periods. */
     private static final int PERIODS_PER_WINDOW = 24;
@@ -64,6 +64,11 @@ public final class Rules {
     /** Version 5 starts at the same height in all partitions. */
     public boolean isVersion5(long height) {
         return getVersion(height) >= 5;
+    }
+
+    /** Version 6 starts at the same height in all partitions. */
+    public boolean isVersion6(long height) {
+        return getVersion(height) >= 6;
     }
 
     public void scheduleVersion(Command.ScheduleRules schedule) {
