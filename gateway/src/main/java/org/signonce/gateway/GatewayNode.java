@@ -423,7 +423,7 @@ public final class GatewayNode implements Node {
         }
         return components.certificateOutbox.isRebuilt()
                 ? null
-                : "copying the outboxes of the other gateways; a new or damaged disk needs all of them";
+                : "copying the outboxes of the other gateways; a new, old or damaged disk needs all of them";
     }
 
     @Override
@@ -440,6 +440,7 @@ public final class GatewayNode implements Node {
             status.put("congested", components.admission.isCongested());
             status.put("recent_conflicts", components.payments.listRecentConflicts());
             status.put("outbox_writable", components.certificates.isWritable());
+            status.put("outbox_repaired", components.certificateOutbox.hasCopiedAllPeers());
             status.put("outbox_entries", components.certificateOutbox.getEntryCount());
             status.put(
                     "completion_entries",

@@ -217,6 +217,11 @@ public final class Outbox {
         return rebuilder.isComplete();
     }
 
+    /** Returns whether this process has copied from every peer, which repairs even a rollback that no peer has detected. */
+    public boolean hasCopiedAllPeers() {
+        return rebuilder.hasCopiedAllPeers();
+    }
+
     public int getEntryCount() {
         return Math.clamp(store.getRecordCount(), 0, Integer.MAX_VALUE);
     }
@@ -314,6 +319,7 @@ public final class Outbox {
         store.writeCheckpoint();
         store.loadSpilledRecords();
         rebuilder.repeatCopiesAfterDamage();
+        rebuilder.reportPosition();
         capacity.refreshFreeBytes();
         environment.schedule(HEARTBEAT_INTERVAL, this::runPeriodicTasks);
     }

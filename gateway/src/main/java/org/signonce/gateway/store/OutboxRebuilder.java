@@ -17,7 +17,7 @@ import org.signonce.runtime.storage.Storage;
 
 /**
  * Copies the peers' unfinished records when a gateway starts. That restores the second copy of every record that a lost
- * disk held. It runs at every start, because a disk that was rolled back looks like a current one. A copy keeps its ID,
+ * disk held. It runs at every start, because a disk that was rolled back may look like a current one. A copy keeps its ID,
  * so a group holds at most one per member however often they restart. See journal/decisions/outbox-rebuild.md.
  */
 final class OutboxRebuilder {
@@ -37,6 +37,7 @@ final class OutboxRebuilder {
     private final Environment environment;
     private final OutboxStore store;
     private final OutboxCapacity capacity;
+    private final RollbackDetector rollbackDetector;
     private final Map<Endpoint, PeerState> statesByPeer = new LinkedHashMap<>();
 
     /** The peers from which no copy has started since damaged records were dropped. */
@@ -44,7 +45,7 @@ final class OutboxRebuilder {
 
     private long incarnation;
 
-    /** Holds until all peers are copied again. It is stored, because the log does not keep the damaged records. */
+    /** Holds until all peers are copied again. It is stored, because the log does not show the damaged or rolled-back records. */
     private boolean hasDroppedRecords;
 
     private boolean isDiskNew;
@@ -70,6 +71,8 @@ final class OutboxRebuilder {
         this.isDiskNew =
                 environment.getStorage().readSnapshot(NEW_DISK_MARKER_NAME).isPresent();
         this.hasDroppedRecords = environment.getStorage().listSnapshots().contains(DAMAGE_MARKER_NAME);
+        this.rollbackDetector =
+                new RollbackDetector(environment, peers, store.getDurablePosition(), this::recordDroppedRecords);
         peers.forEach(peer -> statesByPeer.put(peer, PeerState.COPYING));
     }
 
@@ -82,12 +85,13 @@ final class OutboxRebuilder {
         stalePeers.clear();
         environment.getNetwork().register(COPY, (_, request, responder) -> handleRequest(request, responder));
         OutboxCopyRequest firstRequest = new OutboxCopyRequest(0, 0, store.collectHeldIds());
-        statesByPeer.keySet().forEach(peer -> requestPage(peer, firstRequest));
+        rollbackDetector.start();
+        statesByPeer.keySet().forEach(peer -> startCopy(peer, firstRequest));
     }
 
     /**
      * Returns whether the disk of another member may be replaced. A new disk needs the records of all peers, unless a
-     * peer's disk is new as well, as in a new group. So does a disk with damaged records. Any other does not wait for a peer that is down.
+     * peer's disk is new as well, as in a new group. So does a damaged or rolled-back disk. Any other does not wait for a peer that is down.
      */
     boolean isComplete() {
         boolean needsAllPeers = hasDroppedRecords || (isDiskNew && !isGroupNew);
@@ -96,13 +100,29 @@ final class OutboxRebuilder {
                 && !(needsAllPeers && statesByPeer.containsValue(PeerState.FAILING));
     }
 
+    /** Returns whether this process has copied the records of every peer. */
+    boolean hasCopiedAllPeers() {
+        return stalePeers.isEmpty() && statesByPeer.values().stream().allMatch(state -> state == PeerState.COPIED);
+    }
+
+    /** Lets the peers detect a later rollback of this disk. It must be called periodically. */
+    void reportPosition() {
+        if (!hasDroppedRecords) {
+            rollbackDetector.reportPosition(store.getDurablePosition());
+        }
+    }
+
     void recordDamage(long newIncarnation) {
         incarnation = newIncarnation;
+        recordDroppedRecords();
+        stalePeers.addAll(statesByPeer.keySet());
+    }
+
+    private void recordDroppedRecords() {
         if (!hasDroppedRecords) {
             hasDroppedRecords = true;
             environment.getStorage().writeSnapshot(DAMAGE_MARKER_NAME, new byte[] {1}, () -> {});
         }
-        stalePeers.addAll(statesByPeer.keySet());
     }
 
     /** Waits for the end of a spill, during which the store still counts the dropped records as held. It must be called periodically. */
@@ -114,6 +134,18 @@ final class OutboxRebuilder {
                 requestPage(peer, new OutboxCopyRequest(0, 0, store.collectHeldIds()));
             }
         }
+    }
+
+    private void startCopy(Endpoint peer, OutboxCopyRequest request) {
+        rollbackDetector.comparePosition(peer, hasAnswered -> {
+            if (hasAnswered) {
+                statesByPeer.put(peer, PeerState.COPYING);
+                requestPage(peer, request);
+            } else {
+                statesByPeer.put(peer, PeerState.FAILING);
+                environment.schedule(RETRY_DELAY, () -> startCopy(peer, request));
+            }
+        });
     }
 
     private void requestPage(Endpoint peer, OutboxCopyRequest request) {
@@ -152,7 +184,7 @@ final class OutboxRebuilder {
             isDiskNew = false;
             environment.getStorage().deleteSnapshot(NEW_DISK_MARKER_NAME, () -> {});
         }
-        if (hasDroppedRecords && hasAllPeers && stalePeers.isEmpty()) {
+        if (hasDroppedRecords && hasCopiedAllPeers()) {
             hasDroppedRecords = false;
             environment.getStorage().deleteSnapshot(DAMAGE_MARKER_NAME, () -> {});
         }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -63,6 +64,11 @@ final class OutboxStore {
     private final List<Long> readPositions = new ArrayList<>();
 
     private final Map<Long, Long> repairMillisByPosition = new HashMap<>();
+
+    /** Every record from {@code unsyncedStartPosition} on. That position is at most the durable one. */
+    private final NavigableMap<Long, OutboxRecord> unsyncedByPosition = new TreeMap<>();
+
+    private long unsyncedStartPosition;
 
     /** No spilled record is older than this entry. Null unless a record is spilled. */
     private @Nullable OutboxEntry spillBoundary;
@@ -235,12 +241,15 @@ final class OutboxStore {
         }
     }
 
-    /** Reads one page of the durable, unfinished records from {@code minPosition} on, which is 0 or the end of a page. */
+    /**
+     * Reads one page of the unfinished records from {@code minPosition} on, which is 0 or the end of a page. The pages include the records
+     * that are not durable yet: the caller may have acknowledged one before it lost its disk, and the creator still counts that copy.
+     */
     void readUnfinishedRecords(long minPosition, Consumer<Page> callback) {
-        long endPosition = Math.min(recordEndPosition, log.getDurablePosition());
+        removeSyncedRecords();
         long startPosition = findUnfinishedPosition(minPosition);
-        if (startPosition >= endPosition) {
-            callback.accept(new Page(List.of(), endPosition, true));
+        if (startPosition >= Math.min(recordEndPosition, log.getDurablePosition())) {
+            callback.accept(finishPage(new ArrayList<>(), startPosition));
             return;
         }
         scanLog(startPosition, scanned -> {
@@ -251,9 +260,37 @@ final class OutboxStore {
                     records.add(record);
                 }
             }
-            long nextPosition = scanned.endPosition();
-            callback.accept(new Page(records, nextPosition, nextPosition >= endPosition));
+            callback.accept(finishPage(records, scanned.endPosition()));
         });
+    }
+
+    /** Adds the records from {@code position} on to {@code records}, if they are all in memory. */
+    private Page finishPage(List<OutboxRecord> records, long position) {
+        if (position < Math.min(unsyncedStartPosition, recordEndPosition)) {
+            return new Page(records, position, false);
+        }
+        for (Map.Entry<Long, OutboxRecord> unsynced :
+                unsyncedByPosition.tailMap(position).entrySet()) {
+            if (unsynced.getKey() - position >= SCAN_BYTES) {
+                return new Page(records, unsynced.getKey(), false);
+            }
+            if (isUnfinished(unsynced.getKey())) {
+                records.add(unsynced.getValue());
+            }
+        }
+        return new Page(records, recordEndPosition, true);
+    }
+
+    /** Keeps the records during a scan, so that its page can continue in memory and a copy ends under load. */
+    private void removeSyncedRecords() {
+        if (scanCount == 0 || log.getEndPosition() - unsyncedStartPosition > MAX_PENDING_BYTES) {
+            unsyncedStartPosition = log.getDurablePosition();
+            unsyncedByPosition.headMap(unsyncedStartPosition).clear();
+        }
+    }
+
+    long getDurablePosition() {
+        return log.getDurablePosition();
     }
 
     /** Returns true only if the record is in the log or finished. */
@@ -356,6 +393,8 @@ final class OutboxStore {
         long position =
                 log.append(writer.write(new OutboxLogEntry.Addition(record)).toByteArray());
         recordEndPosition = log.getEndPosition();
+        removeSyncedRecords();
+        unsyncedByPosition.put(position, record);
         return createEntry(position, record, origin);
     }
 

@@ -1,9 +1,11 @@
 package org.signonce.gateway.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,9 +14,11 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.gateway.SourceMutant;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.gateway.replication.GroupMembership;
 import org.signonce.protocol.crypto.Hash;
@@ -268,6 +272,110 @@ class OutboxSpillTest {
         members.get(1).machine.kill();
         members.getFirst().restart(false);
         awaitRebuilt();
+    }
+
+    /** The sizes lie on both sides of the index's capacity and of a page. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 1500", "20, 5", "1500, 40", "1500, 1500"})
+    void recordsInTheCreatorsFsyncOutlastTheDiskOfTheirOtherHolder(int durableCount, int unsyncedCount) {
+        startGroup(20 + durableCount + unsyncedCount);
+        Member creator = members.getFirst();
+        simulation
+                .getNetwork()
+                .blockLink(creator.machine.getEndpoint(), members.get(2).machine.getEndpoint());
+        IntStream.range(0, durableCount).forEach(_ -> appendRecord(creator));
+        simulation.runFor(Duration.ofSeconds(1));
+        creator.machine.setDiskLatency(DelayRange.ofMillis(1_500, 1_500));
+        IntStream.range(0, unsyncedCount).forEach(_ -> appendRecord(creator));
+        simulation.runFor(Duration.ofMillis(100));
+
+        members.get(1).restart(true);
+        simulation.runFor(Duration.ofSeconds(1));
+        creator.machine.setDiskLatency(SimulatedMachine.DEFAULT_DISK_LATENCY);
+        simulation.runFor(Duration.ofSeconds(10));
+        awaitRebuilt();
+        simulation.getNetwork().heal();
+        creator.restart(true);
+        awaitRebuilt();
+
+        assertThat(durableNumbers).hasSize(durableCount + unsyncedCount);
+        assertDrained();
+    }
+
+    void loseBothHoldersOfARecordInTurn() {
+        recordsInTheCreatorsFsyncOutlastTheDiskOfTheirOtherHolder(0, 1);
+    }
+
+    @Test
+    void copyWithoutUnsyncedRecordsIsDetected(@TempDir Path directory) throws Exception {
+        var edit = new SourceMutant.Edit("store/OutboxStore.java", "records.add(unsynced.getValue());", "");
+        Class<?> mutated = new SourceMutant(directory, List.of(edit)).reloadClass(OutboxSpillTest.class);
+
+        assertThatThrownBy(() -> SourceMutant.runScenario(mutated, "loseBothHoldersOfARecordInTurn"))
+                .hasMessageContaining("every durable record is processed");
+    }
+
+    /** The model is the set of confirmed records. A disk is replaced only while every member reports that it is rebuilt. */
+    @ParameterizedTest
+    @ValueSource(longs = {30, 31, 32, 33, 34, 35, 36, 37})
+    void randomStallsAndLostDisksLoseNoDurableRecord(long seed) {
+        startGroup(seed);
+        RandomGenerator random = simulation.getRandom();
+        for (int step = 0; step < 20; step++) {
+            int creatorIndex = random.nextInt(3);
+            int holderIndex = (creatorIndex + 1 + random.nextInt(2)) % 3;
+            Member creator = members.get(creatorIndex);
+            simulation
+                    .getNetwork()
+                    .blockLink(
+                            creator.machine.getEndpoint(),
+                            members.get(3 - creatorIndex - holderIndex).machine.getEndpoint());
+            creator.machine.setDiskLatency(DelayRange.ofMillis(1, 1_500));
+            IntStream.range(0, random.nextInt(2 * INDEX_CAPACITY)).forEach(_ -> appendRecord(creator));
+            simulation.runFor(Duration.ofMillis(random.nextInt(200)));
+            members.get(holderIndex).restart(true);
+            simulation.runFor(Duration.ofMillis(random.nextInt(4_000)));
+            creator.machine.setDiskLatency(SimulatedMachine.DEFAULT_DISK_LATENCY);
+            simulation.getNetwork().heal();
+            awaitRebuilt();
+            creator.restart(random.nextBoolean());
+            awaitRebuilt();
+        }
+
+        assertThat(durableNumbers).isNotEmpty();
+        assertDrained();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void memberOnARolledBackDiskIsNotRebuiltWhileAPeerIsDown(int downIndex) {
+        startGroup(40);
+        Member member = members.getFirst();
+        SimulatedDisk backup = member.machine.getDisk().copyDurable();
+        appendRecords(12, 2);
+        members.get(downIndex).machine.kill();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        for (boolean restoresBackup : List.of(true, false, true)) {
+            member.machine.kill();
+            if (restoresBackup) {
+                member.machine.replaceDisk(backup.copyDurable());
+            }
+            member.restart(false);
+            simulation.runFor(Duration.ofSeconds(10));
+            assertThat(member.outbox.isRebuilt()).isFalse();
+        }
+
+        members.get(downIndex).restart(false);
+        awaitRebuilt();
+        assertThat(member.outbox.hasCopiedAllPeers()).isTrue();
+        simulation.runFor(Duration.ofSeconds(1));
+        members.get(downIndex).machine.kill();
+        member.restart(false);
+        awaitRebuilt();
+        assertThat(member.outbox.hasCopiedAllPeers()).isFalse();
+        members.get(downIndex).restart(false);
+        assertDrained();
     }
 
     /** Damages the payload of a first record, and the following segments from one record header to their ends. */
