@@ -76,6 +76,7 @@ public final class LocalCluster implements AutoCloseable {
             var generator = new DeploymentGenerator(deployment, /* exposesMetrics= */ false, networkIdSource);
             generator.generateFiles();
             generator.initializeNodes();
+            ports.assignTo(getPortMarkerDirectory(deployment));
             var cluster = new LocalCluster(deployment, ports);
             cluster.takeOwnership();
             return cluster;
@@ -90,10 +91,11 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalCluster(Deployment.load(FileNames.resolveLinks(directory)), null);
     }
 
-    /** Returns an additional node of an operator, on free ports. */
+    /** Returns an additional node of an operator, on ports that stay reserved for the cluster. */
     public static NodeSpec chooseNextNode(Deployment deployment, String operatorName, Set<String> revokedNames)
             throws IOException {
         try (PortReservation ports = PortReservation.reserve(1, NodeSpec.PORT_COUNT)) {
+            ports.assignTo(getPortMarkerDirectory(deployment));
             return NodeLayout.createNextNode(
                     deployment,
                     operatorName,
@@ -103,9 +105,10 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Returns the members of an additional gateway group, on free ports. */
+    /** Returns the members of an additional gateway group, on ports that stay reserved for the cluster. */
     public static List<NodeSpec> chooseNextGatewayGroup(Deployment deployment) throws IOException {
         try (PortReservation ports = PortReservation.reserve(Topology.GATEWAYS_PER_GROUP, NodeSpec.PORT_COUNT)) {
+            ports.assignTo(getPortMarkerDirectory(deployment));
             return NodeLayout.createNextGatewayGroup(
                     deployment,
                     List.of(new HostList.Host(NodeLayout.LOOPBACK_HOST, null)),
@@ -329,6 +332,10 @@ public final class LocalCluster implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private static Path getPortMarkerDirectory(Deployment deployment) {
+        return deployment.getNodesDirectory().resolve(".ports");
     }
 
     private List<String> createJvmOptions(NodeSpec node) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,14 +16,17 @@ import java.util.List;
  * Consecutive loopback ports that no other local cluster uses.
  *
  * <p>Ports are divided into blocks, and a listening socket on the first port of a block is its lock. The kernel makes
- * that lock exclusive between processes and releases it when the holder dies. A cluster that outlives its launcher is
- * recognized by its bound ports. Blocks outside the ephemeral range come first, so that an outgoing connection never takes
- * the port of a node that is restarting.
+ * that lock exclusive between processes and releases it when the holder dies. Blocks outside the ephemeral range come first, so
+ * that an outgoing connection never takes the port of a node that is restarting.
+ *
+ * <p>A cluster outlives its launcher, and binds no port while it is stopped. So it also {@linkplain #assignTo assigns} its blocks
+ * to its directory: a link in the temporary directory names a marker file, and the block is taken while that file exists.
  */
 public final class PortReservation implements AutoCloseable {
     private static final int FIRST_PORT = 10_240;
     private static final int BLOCK_SIZE = 128;
     private static final int END_PORT = 65_536;
+    private static final Path LINK_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
 
     /** The ports that the kernel gives to outgoing connections, with inclusive bounds. */
     record EphemeralRange(int firstPort, int lastPort) {
@@ -54,13 +58,17 @@ public final class PortReservation implements AutoCloseable {
     }
 
     static PortReservation reserve(int slotCount, int portsPerSlot, EphemeralRange ephemeralRange) throws IOException {
-        int blockCount = Math.ceilDiv(slotCount, (BLOCK_SIZE - 1) / portsPerSlot);
         List<Integer> lockPorts = new ArrayList<>();
         for (int port = FIRST_PORT; port < END_PORT; port += BLOCK_SIZE) {
             lockPorts.add(port);
         }
         Collections.shuffle(lockPorts);
         lockPorts.sort(Comparator.comparing(ephemeralRange::overlapsBlock));
+        return reserveBlocks(Math.ceilDiv(slotCount, (BLOCK_SIZE - 1) / portsPerSlot), lockPorts);
+    }
+
+    /** Reserves the first {@code blockCount} free blocks among those that start at {@code lockPorts}. */
+    static PortReservation reserveBlocks(int blockCount, List<Integer> lockPorts) throws IOException {
         var reservation = new PortReservation(new ArrayList<>());
         for (int i = 0; i < lockPorts.size() && reservation.locks.size() < blockCount; i++) {
             reservation.tryLockBlock(lockPorts.get(i));
@@ -79,10 +87,34 @@ public final class PortReservation implements AutoCloseable {
         return locks.get(slotIndex / slotsPerBlock).getLocalPort() + 1 + slotIndex % slotsPerBlock * portsPerSlot;
     }
 
+    /** Keeps the ports reserved after {@link #close}, until {@code markerDirectory} is deleted. */
+    void assignTo(Path markerDirectory) throws IOException {
+        Files.createDirectories(markerDirectory);
+        for (ServerSocket lock : locks) {
+            Path marker = markerDirectory.toAbsolutePath().resolve(Integer.toString(lock.getLocalPort()));
+            Files.write(marker, new byte[0]);
+            try {
+                Files.createSymbolicLink(getLink(lock.getLocalPort()), marker);
+            } catch (FileAlreadyExistsException assignedInAnotherNetworkNamespace) {
+                // Only a process with other loopback ports can have held the same lock meanwhile.
+            }
+        }
+    }
+
+    private static Path getLink(int lockPort) {
+        return LINK_DIRECTORY.resolve("signonce-ports-" + lockPort);
+    }
+
     private void tryLockBlock(int lockPort) throws IOException {
         ServerSocket lock = new ServerSocket();
         try {
             lock.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), lockPort));
+            Path link = getLink(lockPort);
+            if (Files.isSymbolicLink(link) && !Files.notExists(Files.readSymbolicLink(link))) {
+                lock.close();
+                return;
+            }
+            Files.deleteIfExists(link);
             for (int port = lockPort + 1; port < lockPort + BLOCK_SIZE; port++) {
                 new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
             }
