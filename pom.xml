@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.signonce</groupId>
   <artifactId>signonce-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>signonce</name>
   <description>A payment network in which k of n guarantors make a transfer safe to accept.</description>

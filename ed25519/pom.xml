@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.signonce</groupId>
     <artifactId>signonce-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>signonce-ed25519</artifactId>
   <description>Variable-time Ed25519 arithmetic in vector lanes, for verification and for the load generator.</description>

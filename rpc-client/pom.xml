@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.signonce</groupId>
     <artifactId>signonce-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>signonce-rpc-client</artifactId>
   <description>A client for each server role, and the receiver. Servers and the SDK share it.</description>

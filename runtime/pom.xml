@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.signonce</groupId>
     <artifactId>signonce-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>signonce-runtime</artifactId>
   <description>Transport, durable log, clock and configuration.</description>

@@ -13,7 +13,7 @@
     <dependency>
       <groupId>org.signonce</groupId>
       <artifactId>signonce-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

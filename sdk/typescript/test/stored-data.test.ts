@@ -44,7 +44,7 @@ function extractSample(context: TestContext, version: string) {
   };
 }
 
-for (const version of ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]) {
+for (const version of ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]) {
   test(`a wallet of ${version} keeps its offset, its invoices and its pending transfer`, async (context) => {
     const { directory, network, accepted } = extractSample(context, version);
     const transport = new MockNetwork();
@@ -86,6 +86,7 @@ for (const version of ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]) {
 for (const [sampleName, requestId] of Object.entries({
   "0.3.0": "order-1",
   "0.4.0": "order-1",
+  "0.5.0": "order-1",
   "0.3.0-surrogate": "gift \uD83C",
 })) {
   test(`the wallet of sample ${sampleName} keeps the request ID of its pending transfer`, async (context) => {
@@ -97,8 +98,8 @@ for (const [sampleName, requestId] of Object.entries({
       transport.statuses.push(createLockStatus(wallet.publicKey, lock.amount, lock.terms, lock.fundingId));
     }
     transport.startGateways();
-    // This sample stores a registry, and the mock operators have other keys in each run.
-    if (sampleName === "0.4.0") await wallet.synchronize();
+    // These samples store a registry, and the mock operators have other keys in each run.
+    if (sampleName === "0.4.0" || sampleName === "0.5.0") await wallet.synchronize();
 
     assert.equal((await wallet.send(ANCHORS.ledgerKey, 400n, { requestId })).kind, "accepted");
     assert.equal(wallet.getBalance().spendable, 9_300n);

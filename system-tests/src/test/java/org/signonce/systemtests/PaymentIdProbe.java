@@ -9,8 +9,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
@@ -29,21 +27,17 @@ import org.signonce.runtime.rpc.Endpoint;
 /**
  * Pays new payment IDs during an upgrade, and sends second spends of new and old IDs to the gateways of every group. It reverses
  * none of them, so the merchant's balance shows one that is charged. It also resubmits payments whose reversal is final.
- *
- * <p>The workloads' {@code resubmissions} do not serve here: they hold gateways of the previous release to the current promises.
  */
 final class PaymentIdProbe implements AutoCloseable {
     private static final long FUNDS = 1_000_000;
     private static final int TIMEOUT_MILLIS = 5_000;
 
-    /** @param wasUpgraded whether the gateway that accepted {@code payment} ran the current release */
-    private record Acceptance(Payment payment, int group, boolean wasUpgraded) {}
+    private record Acceptance(Payment payment, int group) {}
 
     private final OwnedLock lock;
     private final GatewayCredential credential;
     private final List<NodeSpec> gateways;
     private final Random random;
-    private final Set<NodeSpec> upgradedNodes = ConcurrentHashMap.newKeySet();
     private final List<Acceptance> acceptances = new ArrayList<>();
     private final ProvenLock provenLock;
     private long nextOffset;
@@ -57,17 +51,12 @@ final class PaymentIdProbe implements AutoCloseable {
         random = new Random(seed);
     }
 
-    /** May be called from any thread. */
-    void recordUpgrade(NodeSpec node) {
-        upgradedNodes.add(node);
-    }
-
     /** Pays a new ID, and then reuses that one and a random earlier one. Then it reverses another payment. */
     void runRound() throws Exception {
         Payment payment = signPayment(PaymentId.createRandom(credential.terminalId(), random));
         ClusterExtension.waitUntil("a gateway accepts " + payment.spend().paymentId(), () -> {
             NodeSpec gateway = gateways.get(random.nextInt(gateways.size()));
-            var acceptance = new Acceptance(payment, gateway.group(), upgradedNodes.contains(gateway));
+            var acceptance = new Acceptance(payment, gateway.group());
             return submitPayment(gateway, payment).isAccepted() && acceptances.add(acceptance);
         });
         reusePaymentId(acceptances.getLast());
@@ -98,14 +87,11 @@ final class PaymentIdProbe implements AutoCloseable {
     private void reusePaymentId(Acceptance first) throws Exception {
         Collections.shuffle(gateways, random);
         for (NodeSpec gateway : gateways) {
-            // Two groups of the previous release accept an ID twice after a short pause of one gateway.
-            if (gateway.group() == first.group() || first.wasUpgraded() || upgradedNodes.contains(gateway)) {
-                PaymentOutcome outcome = submitPayment(
-                        gateway, signPayment(first.payment().spend().paymentId()));
-                assertThat(outcome.isAccepted())
-                        .as("%s accepts a second spend for the ID of %s", gateway.name(), first)
-                        .isFalse();
-            }
+            PaymentOutcome outcome =
+                    submitPayment(gateway, signPayment(first.payment().spend().paymentId()));
+            assertThat(outcome.isAccepted())
+                    .as("%s accepts a second spend for the ID of %s", gateway.name(), first)
+                    .isFalse();
         }
     }
 

@@ -74,6 +74,6 @@ class PreviousVersionClientsTest {
                         script,
                         CLUSTER.getDeployment().directory(),
                         apiKeyFile))
-                .contains("# pass 8", "# fail 0");
+                .contains("# pass 9", "# fail 0");
     }
 }

@@ -17,7 +17,7 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /** A release from which a network upgrades, built from the git history. Test JVMs share one build under {@code target}. */
 record PublishedVersion(String version, String commit) {
-    static final PublishedVersion PREVIOUS = new PublishedVersion("0.4.0", "b9ad34b8");
+    static final PublishedVersion PREVIOUS = new PublishedVersion("0.5.0", "6fb9c58e");
 
     private static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
 

@@ -164,7 +164,6 @@ class RollingUpgradeTest {
                     CommandResult.runCommand("cluster", "restart", node.name(), "--cluster", clusterDirectory)
                             .requireSuccess();
                     assertThat(NodeProbe.fetchVersion(node)).isEqualTo(SoftwareVersion.CURRENT);
-                    idProbe.recordUpgrade(node);
                 }
             });
             probeTask = context.startTask(() -> {

@@ -52,7 +52,7 @@ class StoredDataTest {
     record Facts(long elapsedNanos, long batchHeight, Hash batchHash, List<String> payments) {}
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {1, 2, 3, 4, 5})
     void opensTheDataOfEachVersion(int version) throws IOException {
         checkArchive(Path.of("src/test/resources/stored-data-%d.zip".formatted(version)));
     }

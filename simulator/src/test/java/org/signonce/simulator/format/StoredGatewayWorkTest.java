@@ -61,9 +61,10 @@ class StoredGatewayWorkTest {
             List<String> unsettledPayments,
             List<String> voidedPayments) {}
 
-    @Test
-    void opensTheDataOfVersion4() throws IOException {
-        checkArchive(VERSION_4_ARCHIVE);
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void opensTheDataOfEachVersion(int version) throws IOException {
+        checkArchive(Path.of("src/test/resources/stored-gateway-work-%d.zip".formatted(version)));
     }
 
     /**

@@ -59,7 +59,7 @@ class StoredReversalsTest {
             String unsentPayment) {}
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 4})
+    @ValueSource(ints = {2, 3, 4, 5})
     void opensTheDataOfEachVersion(int version) throws IOException {
         checkArchive(Path.of("src/test/resources/stored-reversals-%d.zip".formatted(version)));
     }

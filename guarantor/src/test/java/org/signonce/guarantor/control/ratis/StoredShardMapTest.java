@@ -41,7 +41,7 @@ class StoredShardMapTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {1, 2, 3, 4, 5})
     void opensTheDataOfEachVersion(int version) throws Exception {
         checkArchive(Path.of("src/test/resources/stored-shard-map-%d.zip".formatted(version)));
     }
