@@ -56,7 +56,7 @@ export { requestPersistentStorage } from "./persistent-storage.js";
 export { formatPublicKey, parsePublicKey } from "./public-key.js";
 export { isRetryable, type RefusalCode } from "./refusals.js";
 export { type Signer, SigningKey, WebCryptoSigner } from "./signer.js";
-export { CorruptStoreError, PassphraseError } from "./store-errors.js";
+export { CorruptStoreError, PassphraseError, UnknownOutcomeError } from "./store-errors.js";
 export { type SubmitOptions, type TapOutcome, type TapRecord, Terminal, type TerminalOptions } from "./terminal.js";
 export { CallError, type Endpoint, type ErrorCode, type Method, type Transport } from "./transport.js";
 export * from "./verifier.js";

@@ -10,7 +10,10 @@ export type KeyRange = { gte: string; lt: string; limit?: number };
 export interface Database {
   get(key: string): Promise<Uint8Array | undefined>;
   listEntries(range: KeyRange): Promise<[key: string, value: Uint8Array][]>;
-  /** Atomically stores `values`, and deletes the keys without one. Resolves when that is durable. */
+  /**
+   * Atomically stores `values`, and deletes the keys without one. Resolves when that is durable. The next opening
+   * may find the values of a commit whose write or fsync has failed. No other failure may follow the write.
+   */
   commit(values: ReadonlyMap<string, Uint8Array | undefined>): Promise<void>;
   close(): Promise<void>;
 }
@@ -22,6 +25,7 @@ function computeEndKey(prefix: string): string {
 
 /** Ordered, durable writes with group commit. */
 export class Store {
+  readonly #failures = new WeakSet<object>();
   #queuedChanges: Change[] | undefined;
   #lastCommit: Promise<void> = Promise.resolve();
   #closing: Promise<void> | undefined;
@@ -33,20 +37,25 @@ export class Store {
     return new Store(await platform.openDatabase(location, identity, createIfMissing));
   }
 
+  /** Returns whether `error` is the failure of one of this store's reads or writes. */
+  isFailure(error: unknown): boolean {
+    return error instanceof Object && this.#failures.has(error);
+  }
+
   async read<T>(key: string, codec: Codec<T>): Promise<T | undefined> {
-    const value = await this.database.get(key);
+    const value = await this.#trackFailure(this.database.get(key));
     return value && decode(codec, value);
   }
 
   /** Returns up to `limit` entries whose keys start with `prefix`, by the rest of the key, from `firstSuffix` on. */
   async readAll<T>(prefix: string, codec: Codec<T>, firstSuffix = "", limit?: number): Promise<Map<string, T>> {
-    const entries = await this.database.listEntries({ gte: prefix + firstSuffix, lt: computeEndKey(prefix), limit });
+    const entries = await this.#listEntries({ gte: prefix + firstSuffix, lt: computeEndKey(prefix), limit });
     return new Map(entries.map(([key, value]) => [key.slice(prefix.length), decode(codec, value)]));
   }
 
   /** Returns the rest of the lowest key that starts with `prefix`. */
   async findFirstKey(prefix: string): Promise<string | undefined> {
-    const [entry] = await this.database.listEntries({ gte: prefix, lt: computeEndKey(prefix), limit: 1 });
+    const [entry] = await this.#listEntries({ gte: prefix, lt: computeEndKey(prefix), limit: 1 });
     return entry?.[0].slice(prefix.length);
   }
 
@@ -60,7 +69,7 @@ export class Store {
         .finally(() => {
           this.#queuedChanges = undefined;
         })
-        .then(() => this.database.commit(new Map(batch.map(({ key, value }) => [key, value]))));
+        .then(() => this.#trackFailure(this.database.commit(new Map(batch.map(({ key, value }) => [key, value])))));
     }
     this.#queuedChanges.push(...changes);
     return this.#lastCommit;
@@ -68,7 +77,7 @@ export class Store {
 
   /** Deletes at most `maxCount` keys in `[firstKey, endKey)`, and returns their number. */
   async deleteRange(firstKey: string, endKey: string, maxCount: number): Promise<number> {
-    const entries = await this.database.listEntries({ gte: firstKey, lt: endKey, limit: maxCount });
+    const entries = await this.#listEntries({ gte: firstKey, lt: endKey, limit: maxCount });
     await this.write(...entries.map(([key]) => ({ key })));
     return entries.length;
   }
@@ -76,5 +85,16 @@ export class Store {
   close(): Promise<void> {
     this.#closing ??= Promise.allSettled([this.#lastCommit]).then(() => this.database.close());
     return this.#closing;
+  }
+
+  #listEntries(range: KeyRange): Promise<[key: string, value: Uint8Array][]> {
+    return this.#trackFailure(this.database.listEntries(range));
+  }
+
+  #trackFailure<T>(operation: Promise<T>): Promise<T> {
+    return operation.catch((error: unknown) => {
+      if (error instanceof Object) this.#failures.add(error);
+      throw error;
+    });
   }
 }

@@ -42,7 +42,7 @@ import type { RefusalCode } from "./refusals.js";
 import { computeBackoffMillis, Deadline, retryUntil, sleepInBackground } from "./retry.js";
 import { ReversalQueue } from "./reversals.js";
 import { type Change, Store } from "./store.js";
-import { CorruptStoreError } from "./store-errors.js";
+import { CorruptStoreError, throwUnknownTap } from "./store-errors.js";
 import {
   formatNoncePrefix,
   MAX_SEED_AGE_MILLIS,
@@ -335,7 +335,10 @@ export class Terminal {
     return invoice;
   }
 
-  /** Decides the tap. The outcome is final. Throws for a malformed payment, or if the store fails. */
+  /**
+   * Decides the tap. The outcome is final. Throws for a malformed payment, or if the store fails. The tap has then failed, unless
+   * the error is an `UnknownOutcomeError`.
+   */
   async submit(invoice: Invoice, payment: Payment, options: SubmitOptions = {}): Promise<TapOutcome> {
     if (this.#isClosed) throw new Error("the terminal is closed");
     const deadline = new Deadline(options.timeoutMillis ?? 300);
@@ -467,7 +470,7 @@ export class Terminal {
   async #decideOfflineTap(offline: OfflinePayment): Promise<DeferralOutcome> {
     if (platform.persistence) this.#isStoragePersistent = await platform.persistence.isGranted();
     if (!this.#isStoragePersistent) throw createPersistenceError("this terminal takes no taps");
-    const code = await this.#offline.deferTap(offline, this.#clock.createChange());
+    const code = await this.#offline.deferTap(offline, this.#clock.createChange()).catch(throwUnknownTap);
     if (code === undefined) return { kind: "deferred" };
     if (needsReversal(code) && this.#hasMemory()) {
       const { payment } = offline;
@@ -525,11 +528,13 @@ export class Terminal {
     const { nonce } = payment.signedSpend.spend.paymentId;
     const provenNonces = this.#successors.listProvenNonces(nonce);
     for (const provenNonce of provenNonces) this.#acceptances.removeAcceptance(provenNonce);
-    await this.#store.write(
-      ...replaceIntent(payment, "accepted"),
-      ...provenNonces.map((provenNonce) => ({ key: UNRECORDED_PREFIX + provenNonce })),
-      { key: UNRECORDED_PREFIX + nonce, value: encode(markCodec, true) },
-    );
+    await this.#store
+      .write(
+        ...replaceIntent(payment, "accepted"),
+        ...provenNonces.map((provenNonce) => ({ key: UNRECORDED_PREFIX + provenNonce })),
+        { key: UNRECORDED_PREFIX + nonce, value: encode(markCodec, true) },
+      )
+      .catch(throwUnknownTap);
     this.#successors.recordAcceptance(nonce, seeds);
     this.#acceptances.addAcceptance(nonce);
     this.#backUpOutcome({ state: "accepted", spend: payment.signedSpend.spend });

@@ -6,6 +6,7 @@ import type { Network } from "./network.js";
 import type { Invoice, Payment } from "./objects.js";
 import { isRestricted } from "./owner-status.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
+import { UnknownOutcomeError } from "./store-errors.js";
 import { type Balance, listDeferredPayments, listReturningIds, type Wait } from "./wallet-balance.js";
 import { WalletContext, type WalletOptions } from "./wallet-context.js";
 import { EarlierTransfers } from "./wallet-earlier-transfers.js";
@@ -174,7 +175,7 @@ export class Wallet {
    * unless the wallet has paid from the lock.
    */
   fund(amount: bigint, options: RequestOptions = {}): Promise<Hex> {
-    return this.#wakeWatcherAfter(this.#funder.fundLock(amount, options));
+    return this.#runTransaction(this.#funder.fundLock(amount, options));
   }
 
   /**
@@ -192,7 +193,7 @@ export class Wallet {
    * `pending`, `synchronize` sends the same bytes, and a call with the same `requestId` returns the outcome.
    */
   send(recipient: string, amount: bigint, options: Required<RequestOptions>): Promise<TransferOutcome> {
-    return this.#wakeWatcherAfter(this.#transfers.sendAmount(recipient, amount, options));
+    return this.#runTransaction(this.#transfers.sendAmount(recipient, amount, options));
   }
 
   /**
@@ -200,7 +201,7 @@ export class Wallet {
    * remains only after the ledger's open batch has ended, even if that is after `timeoutMillis`.
    */
   async sweep(recipient: string, timeoutMillis = DEFAULT_SWEEP_TIMEOUT_MILLIS): Promise<SweepResult> {
-    return sweepWallet(this.#transfers, recipient, new Deadline(timeoutMillis));
+    return this.#runTransaction(sweepWallet(this.#transfers, recipient, new Deadline(timeoutMillis)));
   }
 
   /**
@@ -208,7 +209,7 @@ export class Wallet {
    * account, which takes until the end of the batch. All calls with one `reference` redeem once, on any device.
    */
   redeem(reference: string, amount: bigint): Promise<Redemption> {
-    return this.#wakeWatcherAfter(redeemFunds(this.#transfers, reference, amount));
+    return this.#runTransaction(redeemFunds(this.#transfers, reference, amount));
   }
 
   /**
@@ -275,6 +276,15 @@ export class Wallet {
 
   #wakeWatcherAfter<T>(call: Promise<T>): Promise<T> {
     return call.finally(() => this.#watcher?.wake());
+  }
+
+  /** The next opening completes whatever `call` has stored before the store failed. */
+  #runTransaction<T>(call: Promise<T>): Promise<T> {
+    return this.#wakeWatcherAfter(call).catch((error: unknown) => {
+      if (!this.#context.state.store.isFailure(error)) throw error;
+      const cause = error instanceof UnknownOutcomeError ? error.cause : error;
+      throw new UnknownOutcomeError("open the wallet again, and repeat the call with the same arguments", cause);
+    });
   }
 
   #computeConfirmationTimeout(): number {

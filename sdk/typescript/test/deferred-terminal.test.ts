@@ -5,11 +5,14 @@ import type { Hex } from "../src/codec.js";
 import { generateHex } from "../src/crypto.js";
 import type { OfflineLimits } from "../src/deferred-gate.js";
 import { computeConsentDigest, type DeferredOutcome, type OfflinePayment } from "../src/deferred-objects.js";
+import { RECORD_ACCEPTANCE } from "../src/gateway.js";
 import { computeLockId, computeSpendId, type Invoice, type PaymentId, type ProvenLock } from "../src/objects.js";
 import { SigningKey } from "../src/signer.js";
+import { UnknownOutcomeError } from "../src/store-errors.js";
 import { Terminal } from "../src/terminal.js";
 import { CallError } from "../src/transport.js";
 import { createDirectory, createRandom, failCall, MockTransport, PROBE, waitUntil } from "./fixtures.js";
+import { IoFailures } from "./io-failures.js";
 import { ANCHORS } from "./vectors.js";
 import { createLockStatus, NETWORK } from "./wallet-fixtures.js";
 
@@ -94,6 +97,44 @@ test("a terminal without limits issues online invoices and asks for no policy", 
   assert.deepEqual(Object.keys(terminal.beginTap(1n)), ["payee", "amount", "paymentId"]);
   assert.deepEqual(transport.getCalls(GET_POLICY), []);
 });
+
+for (const methodName of ["submit", "defer"] as const) {
+  test(`after a failure of any I/O call, ${methodName} throws only for an uncharged tap or an unknown outcome`, async (context) => {
+    const failures = await IoFailures.install(context);
+    const owner = new Owner();
+    const unknownCallNames = new Set<string>();
+    for (let callIndex = 0; ; callIndex++) {
+      const { terminal, transport, directory } = await openGate(context);
+      transport.handlers[SUBMIT] = () => [{ kind: "accepted", certificate: undefined }];
+      // An amount above the limit gets an online invoice.
+      const invoice = terminal.beginTap(methodName === "defer" ? 10n : 1_000n);
+      const offline = owner.pay(invoice);
+      failures.failCall(callIndex);
+      const call =
+        methodName === "defer"
+          ? terminal.defer(invoice, offline)
+          : terminal.submit(invoice, offline.payment, { timeoutMillis: 30_000 });
+      const outcome = await call.then(
+        ({ kind }) => kind,
+        (error: Error) => error,
+      );
+      const { failedCallName } = failures;
+      failures.failCall(-1);
+      transport.handlers[RECORD_ACCEPTANCE.id] = () => undefined;
+      await terminal.close();
+      const reopened = await Terminal.open(NETWORK, directory, API_KEY, { transport });
+      const state = (await reopened.getTap(invoice.paymentId))?.state;
+      await reopened.close();
+      if (outcome instanceof UnknownOutcomeError) unknownCallNames.add(failedCallName as string);
+      else if (outcome instanceof Error) assert.ok(state !== "accepted" && state !== "deferred", outcome.message);
+      else assert.deepEqual([outcome, state], Array(2).fill(methodName === "defer" ? "deferred" : "accepted"));
+      if (failedCallName === undefined) break;
+    }
+    assert.ok(unknownCallNames.has("batch"));
+    // Only these need a descriptor.
+    assert.ok(!unknownCallNames.has("open") && !unknownCallNames.has("readdir"));
+  });
+}
 
 test("invalid limits name their field", async () => {
   const open = (limits: object) =>

@@ -3,7 +3,7 @@ import type { EvictionBackup } from "../platform.js";
 
 /**
  * Keeps values in `localStorage`, which Chromium spares when it evicts an origin's databases for lack of disk space. A worker has
- * no such storage, and a page's may be full; a value is then not kept.
+ * no such storage, and a page's may be full or damaged; a value is then not kept.
  */
 export class LocalBackup implements EvictionBackup {
   readonly #storage: Storage | undefined = globalThis.localStorage;
@@ -27,8 +27,16 @@ export class LocalBackup implements EvictionBackup {
     return texts.map(parseHex);
   }
 
+  /** Never throws, because a terminal calls it after it has stored the tap's outcome. */
   set(key: string, value: Uint8Array): void {
-    const text = formatHex(value);
+    try {
+      this.#setText(key, formatHex(value));
+    } catch {
+      // The store has the value.
+    }
+  }
+
+  #setText(key: string, text: string): void {
     this.delete(key);
     if (this.replacesOldest && this.#totalLength + text.length > this.maxTotalLength) {
       const itemKeys = Object.keys(this.#storage ?? {}).filter((itemKey) => itemKey.startsWith(this.#prefix));
@@ -37,12 +45,8 @@ export class LocalBackup implements EvictionBackup {
         this.delete(itemKey.slice(this.#prefix.length));
     }
     if (this.#totalLength + text.length > this.maxTotalLength) return;
-    try {
-      this.#storage?.setItem(this.#prefix + key, text);
-      this.#totalLength += text.length;
-    } catch (error) {
-      if ((error as Error).name !== "QuotaExceededError") throw error;
-    }
+    this.#storage?.setItem(this.#prefix + key, text);
+    this.#totalLength += text.length;
   }
 
   delete(key: string): void {

@@ -1,5 +1,5 @@
 import { createHash } from "node:crypto";
-import { mkdir, readdir, realpath } from "node:fs/promises";
+import { type FileHandle, mkdir, readdir, realpath } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { ClassicLevel } from "classic-level";
 import { decode, EncodingError, encode, prefixed, requireValid, string, struct, u64 } from "../codec.js";
@@ -7,7 +7,7 @@ import type { Database, KeyRange } from "../store.js";
 import { CorruptStoreError, createStoreError } from "../store-errors.js";
 import { type DirectoryLock, lockDirectory } from "./directory-lock.js";
 import { checkDatabaseFiles } from "./leveldb-files.js";
-import { StoreSeal, syncDirectory } from "./store-seal.js";
+import { openDirectory, StoreSeal, syncDirectory } from "./store-seal.js";
 
 const IDENTITY_KEY = "identity";
 const SUMMARY_KEY = "summary";
@@ -59,12 +59,21 @@ export class LevelDatabase implements Database {
   readonly #lock: DirectoryLock;
   readonly #database: Level;
   readonly #seal: StoreSeal;
+  /** Stays open, so that its fsync works at the descriptor limit. */
+  readonly #directory: FileHandle | undefined;
   #summary: Summary;
-  #durableLogNames = "";
+  #durableLogNames: string | undefined;
   /** Resolves with the error of the seal's last update, if it failed. */
   #sealFailure: Promise<unknown> = Promise.resolve();
 
-  private constructor(lock: DirectoryLock, database: Level, seal: StoreSeal, summary: Summary) {
+  private constructor(
+    lock: DirectoryLock,
+    database: Level,
+    seal: StoreSeal,
+    directory: FileHandle | undefined,
+    summary: Summary,
+  ) {
+    this.#directory = directory;
     this.#lock = lock;
     this.#database = database;
     this.#seal = seal;
@@ -80,6 +89,7 @@ export class LevelDatabase implements Database {
     const lock = await lockDirectory(location);
     let database: Level | undefined;
     let seal: StoreSeal | undefined;
+    let directoryHandle: FileHandle | undefined;
     try {
       const sealedCount = await StoreSeal.readCommitCount(sealPath);
       const exists = await checkDatabaseFiles(location, sealedCount !== undefined);
@@ -97,14 +107,15 @@ export class LevelDatabase implements Database {
         throw new Error(`${directory} belongs to "${storedIdentity}", not to "${identity}"`);
       }
       seal = await StoreSeal.create(sealPath, summary.commitCount);
-      const store = new LevelDatabase(lock, database, seal, summary);
+      directoryHandle = await openDirectory(location);
+      const store = new LevelDatabase(lock, database, seal, directoryHandle, summary);
       if (summary.commitCount === 0n) {
         await Promise.all([location, dirname(dirname(location))].map(syncDirectory));
         await store.commit(new Map([[IDENTITY_KEY, encode(string, identity + SEALED_SUFFIX)]]));
       }
       return store;
     } catch (error) {
-      await Promise.allSettled([database?.close(), seal?.close()]);
+      await Promise.allSettled([database?.close(), seal?.close(), directoryHandle?.close()]);
       await lock.unlock();
       if (error instanceof EncodingError) throw new CorruptStoreError(`${location} is corrupt: ${error.message}`);
       throw error;
@@ -121,7 +132,9 @@ export class LevelDatabase implements Database {
 
   async close(): Promise<void> {
     await this.#sealFailure;
-    await Promise.all([this.#database.close(), this.#seal.close()]).finally(() => this.#lock.unlock());
+    await Promise.all([this.#database.close(), this.#seal.close(), this.#directory?.close()]).finally(() =>
+      this.#lock.unlock(),
+    );
   }
 
   async commit(changedValues: ReadonlyMap<string, Uint8Array | undefined>): Promise<void> {
@@ -151,8 +164,10 @@ export class LevelDatabase implements Database {
   /** LevelDB starts a new log without an fsync of its directory, so a power loss could drop the log's name. */
   async #syncLogNames(): Promise<void> {
     const { location } = this.#database;
-    const logNames = (await readdir(location)).filter((name) => name.endsWith(".log")).join();
-    if (logNames !== this.#durableLogNames) await syncDirectory(location);
+    // The listing only saves the fsync, so its failure must not fail a commit that is already in the log.
+    const names = await readdir(location).catch(() => undefined);
+    const logNames = names?.filter((name) => name.endsWith(".log")).join();
+    if (logNames === undefined || logNames !== this.#durableLogNames) await this.#directory?.sync();
     this.#durableLogNames = logNames;
   }
 }

@@ -11,12 +11,17 @@ function encodeSeal(commitCount: bigint): Buffer {
   return Buffer.concat([content, createHash("sha256").update(content).digest()]);
 }
 
-/** Skips a directory that the user cannot list, such as the parent of a home directory: an fsync needs read access. */
-export async function syncDirectory(directory: string): Promise<void> {
-  if (process.platform === "win32") return;
-  const handle = await open(directory).catch((error: NodeJS.ErrnoException) => {
+/** Returns no handle on Windows, or for a directory that the user cannot list, such as the parent of a home directory. */
+export async function openDirectory(directory: string): Promise<FileHandle | undefined> {
+  if (process.platform === "win32") return undefined;
+  return open(directory).catch((error: NodeJS.ErrnoException) => {
     if (error.code !== "EACCES") throw error;
+    return undefined;
   });
+}
+
+export async function syncDirectory(directory: string): Promise<void> {
+  const handle = await openDirectory(directory);
   await handle?.sync().finally(() => handle.close());
 }
 

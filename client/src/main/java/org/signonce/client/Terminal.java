@@ -1,8 +1,10 @@
 package org.signonce.client;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.signonce.client.deferred.DeferralResult;
 import org.signonce.client.deferred.DeferredTap;
 import org.signonce.client.deferred.OfflineStatus;
@@ -26,6 +28,7 @@ import org.signonce.protocol.deferred.OfflinePayment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.storage.UnrevertedWriteException;
 
 /**
  * One gate or till, with its intent log in a directory. Thread-safe; methods block. Keep it open: it reverses failed
@@ -127,19 +130,22 @@ public final class Terminal implements AutoCloseable {
         return submit(tap, payment, DEFAULT_TAP_TIMEOUT);
     }
 
-    /** Decides the tap. The result is final: the shopper pays if it is accepted, and otherwise does not. */
+    /**
+     * Decides the tap. The result is final: the shopper pays if it is accepted, and otherwise does not. After any exception but {@link
+     * UnknownOutcomeException} the tap has failed, and the next {@link #open} reverses it.
+     */
     public TapResult submit(Tap tap, Payment payment, Duration timeout) {
         requireOwnTap(tap);
-        return loop.environment().await(callback -> host.submit(tap, payment, timeout, callback));
+        return awaitDecision(callback -> host.submit(tap, payment, timeout, callback));
     }
 
     /**
      * Decides a tap whose invoice {@linkplain Invoice#isOffline is offline}, without the network. A deferred tap is on the disk, and the terminal
-     * collects it in the background, also after a restart.
+     * collects it in the background, also after a restart. It throws like {@link #submit}.
      */
     public DeferralResult defer(Tap tap, OfflinePayment payment) {
         requireOwnTap(tap);
-        return loop.environment().await(callback -> host.defer(tap, payment, callback));
+        return awaitDecision(callback -> host.defer(tap, payment, callback));
     }
 
     public OfflineStatus getOfflineStatus() {
@@ -156,6 +162,23 @@ public final class Terminal implements AutoCloseable {
         loop.await(
                 () -> Futures.<Boolean>capture(callback -> host.awaitCollections(() -> callback.accept(true))),
                 timeout);
+    }
+
+    /** Only a halt for a failed write, which the log has removed, proves that the decision is not stored. */
+    private <T> T awaitDecision(Consumer<Consumer<T>> decision) {
+        boolean wasStopped = loop.environment().isStopped();
+        try {
+            return loop.environment().await(decision);
+        } catch (IllegalStateException exception) {
+            Throwable cause = exception.getCause();
+            boolean isReverted = cause instanceof IOException && !(cause instanceof UnrevertedWriteException);
+            if (wasStopped || cause == null || isReverted) {
+                throw exception;
+            }
+            throw new UnknownOutcomeException(
+                    "open the terminal again, await its reversals and collections, and refund the tap if getPaymentStatus shows it as paid",
+                    exception);
+        }
     }
 
     private void requireOwnTap(Tap tap) {

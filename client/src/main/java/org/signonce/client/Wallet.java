@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.HistoryEntry;
@@ -33,10 +34,12 @@ import org.signonce.runtime.config.PassphraseException;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.storage.StorageException;
 
 /**
  * A shopper's wallet in a directory, which one process holds at a time. Thread-safe. Methods block; they throw {@link
- * WalletException} for a refusal and {@link CallFailedException} if the ledger does not answer.
+ * WalletException} for a refusal and {@link CallFailedException} if the ledger does not answer. A call that moves money throws
+ * {@link UnknownOutcomeException} if the wallet stops before its result, as on a full disk.
  *
  * {@snippet :
  * try (Wallet wallet = Wallet.create(network, Path.of("alice"))) {
@@ -197,12 +200,12 @@ public final class Wallet implements AutoCloseable {
      * @param requestId 1 to 64 characters that the caller chooses, such as an order number
      */
     public Transfer send(PublicKey recipient, long amount, String requestId) {
-        return loop.await(() -> agent.send(recipient, amount, requestId));
+        return runTransaction(() -> loop.await(() -> agent.send(recipient, amount, requestId)));
     }
 
     /** Pays up to 50,000 wallets, and returns their results in order. All calls with one list and {@code requestId} pay each once. */
     public List<Payout.Result> sendAll(List<Payout> payouts, String requestId) {
-        return loop.await(() -> agent.sendAll(payouts, requestId));
+        return runTransaction(() -> loop.await(() -> agent.sendAll(payouts, requestId)));
     }
 
     /**
@@ -210,7 +213,7 @@ public final class Wallet implements AutoCloseable {
      * reports that none remain only after the ledger's open batch has ended.
      */
     public Sweep sweep(PublicKey recipient) {
-        return loop.await(() -> agent.sweep(recipient));
+        return runTransaction(() -> loop.await(() -> agent.sweep(recipient)));
     }
 
     /**
@@ -218,7 +221,7 @@ public final class Wallet implements AutoCloseable {
      * account, which takes until the end of the batch. All calls with one {@code reference} redeem once, on any device.
      */
     public Redemption redeem(BankReference reference, long amount) {
-        return loop.await(() -> agent.redeem(reference, amount));
+        return runTransaction(() -> loop.await(() -> agent.redeem(reference, amount)));
     }
 
     /** Returns up to {@code limit} entries, at most 10,000, newest first and without contacting the ledger. */
@@ -238,12 +241,12 @@ public final class Wallet implements AutoCloseable {
      * a repetition could not find a funding that has completed in the meantime.
      */
     public Lock fund(long amount) {
-        return loop.awaitUninterruptibly(() -> agent.fund(amount));
+        return runTransaction(() -> loop.awaitUninterruptibly(() -> agent.fund(amount)));
     }
 
     /** Like {@link #fund(long)}. All calls with one {@code requestId} create one lock. */
     public Lock fund(long amount, String requestId) {
-        return loop.await(() -> agent.fund(amount, requestId));
+        return runTransaction(() -> loop.await(() -> agent.fund(amount, requestId)));
     }
 
     /** Reads the wallet's locks and account from the ledger, and makes returned funds spendable. */
@@ -287,6 +290,20 @@ public final class Wallet implements AutoCloseable {
             balance = loop.await(agent::refreshAfterNextBatch, timeout.minusNanos(System.nanoTime() - startNanos));
         }
         return balance;
+    }
+
+    /** The next opening completes whatever {@code call} has stored before its disk failed or the wallet was closed. */
+    private <T> T runTransaction(Supplier<T> call) {
+        boolean wasStopped = loop.environment().isStopped();
+        try {
+            return call.get();
+        } catch (IllegalStateException | StorageException exception) {
+            if (wasStopped) {
+                throw exception;
+            }
+            throw new UnknownOutcomeException(
+                    "open the wallet again, and repeat the call with the same arguments", exception);
+        }
     }
 
     @Override

@@ -25,9 +25,8 @@ import org.signonce.runtime.storage.RecordLog;
  * {@code CLOSE intentId}. In version 1, {@code OPEN} has only the spend. An intent's ID is the log position of its entry, so
  * the oldest open ID also bounds what may be deleted.
  *
- * <p>One record is written at a time, so a write that fails and halts the terminal cannot suppress the report of an
- * acceptance that is already durable. That report does not wait for the fsync of the seal, during which a crash would leave the
- * tap paid and unreported.
+ * <p>One record is written at a time. The report of an acceptance does not wait for the fsync of the seal, during which a crash would
+ * leave the tap paid and unreported.
  */
 final class IntentLog {
     private static final String LOG_NAME = "intents";

@@ -95,6 +95,7 @@ public final class TerminalHost {
         this.dispatcher = new PaymentDispatcher(environment, router, HEDGE_DELAY_MILLIS);
         this.finder = new PaymentFinder(environment, router, client);
         this.captureSender = new CaptureSender(environment, router);
+        environment.getStorage().deferHalts();
         this.intents = new IntentLog(environment, config.flushIntervalMicros());
         this.reversals = new ReversalQueue(
                 environment,

@@ -24,6 +24,8 @@ public final class SimulatedDisk implements Disk {
     private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<Consumer<Map<String, SimulatedFile>>> unsyncedEntries = new ArrayList<>();
     private int operationsUntilCrash = -1;
+    private int operationsUntilFailure;
+    private int remainingFailureCount;
     private boolean isCrashPending;
     private @Nullable SimulatedDisk secondDisk;
     private boolean isAbsent;
@@ -56,6 +58,12 @@ public final class SimulatedDisk implements Disk {
     /** Fails the next file sync. Its data stays readable until a power loss, but never becomes durable. */
     public void failNextSync() {
         isNextSyncFailing = true;
+    }
+
+    /** Fails {@code failureCount} modifying operations, after {@code operationCount} more have succeeded. A failed one changes nothing. */
+    public void failOperations(int operationCount, int failureCount) {
+        operationsUntilFailure = operationCount;
+        remainingFailureCount = failureCount;
     }
 
     /** Makes file syncs succeed without effect. This is outside the fault model: it shows that a test can fail. */
@@ -153,6 +161,7 @@ public final class SimulatedDisk implements Disk {
         if (file == null) {
             throw new NoSuchFileException(sourceName);
         }
+        injectFailure();
         changeDirectory(files -> {
             files.remove(sourceName);
             files.put(targetName, file);
@@ -166,6 +175,11 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void syncDirectory() {
+        try {
+            injectFailure();
+        } catch (InjectedIoException exception) {
+            throw new UncheckedIOException(exception);
+        }
         countOperation();
         unsyncedEntries.forEach(change -> change.accept(durableFiles));
         unsyncedEntries.clear();
@@ -216,6 +230,13 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
+    private void injectFailure() throws InjectedIoException {
+        if (remainingFailureCount > 0 && --operationsUntilFailure < 0) {
+            remainingFailureCount--;
+            throw new InjectedIoException("Input/output error");
+        }
+    }
+
     private final class Handle implements DiskFile {
         private final SimulatedFile file;
         private boolean readsDurable;
@@ -234,6 +255,7 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void write(long offset, ByteBuffer source) throws IOException {
             requireOpen();
+            injectFailure();
             countOperation();
             if (isFull) {
                 file.write(offset, source.slice(source.position(), source.remaining() / 2));
@@ -250,6 +272,7 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void truncate(long size) throws IOException {
             requireOpen();
+            injectFailure();
             countOperation();
             file.truncate(size);
         }
@@ -257,6 +280,7 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void sync() throws IOException {
             requireOpen();
+            injectFailure();
             countOperation();
             syncCount++;
             if (isNextSyncFailing) {

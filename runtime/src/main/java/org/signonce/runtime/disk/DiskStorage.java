@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.storage.Disk;
 import org.signonce.runtime.storage.IoQueue;
@@ -37,6 +38,7 @@ public final class DiskStorage implements Storage {
     private final IoQueue snapshotQueue;
     private final NavigableMap<String, RepairableLog> openLogs = new TreeMap<>();
     private final Map<String, byte[]> smallSnapshots = new ConcurrentHashMap<>();
+    private @Nullable DeferredHalt deferredHalt;
     private long nextWriterId;
 
     /** Removes unfinished snapshots. A log starts a new segment when its last one holds {@code segmentBytes}. */
@@ -229,7 +231,23 @@ public final class DiskStorage implements Storage {
 
     @Override
     public IoQueue createIoQueue() {
-        return queueFactory.get();
+        return deferredHalt == null ? queueFactory.get() : deferredHalt.wrapQueue(queueFactory.get());
+    }
+
+    @Override
+    public void deferHalts() {
+        if (deferredHalt == null) {
+            deferredHalt = new DeferredHalt(environment);
+        }
+    }
+
+    @Override
+    public void halt(String reason, Throwable cause) {
+        if (deferredHalt == null) {
+            environment.halt(reason, cause);
+        } else {
+            deferredHalt.halt(reason, cause);
+        }
     }
 
     private byte[] retainIfSmall(String name, byte[] content) {

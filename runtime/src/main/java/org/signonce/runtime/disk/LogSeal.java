@@ -120,7 +120,7 @@ public final class LogSeal {
             sealed = range;
             finishWrite(covered);
             failure.ifPresentOrElse(
-                    cause -> environment.halt("cannot write the seal of log " + logName, cause),
+                    cause -> environment.getStorage().halt("cannot write the seal of log " + logName, cause),
                     () -> log.deleteBefore(range.startPosition()));
         });
     }

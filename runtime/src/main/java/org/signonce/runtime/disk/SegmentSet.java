@@ -22,6 +22,7 @@ import org.signonce.runtime.storage.DiskFile;
 import org.signonce.runtime.storage.MissingDataException;
 import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.RecordLog.Entry;
+import org.signonce.runtime.storage.UnrevertedWriteException;
 
 /**
  * The files of one log, with blocking operations. One thread at a time may modify the set while others read durable
@@ -237,7 +238,7 @@ final class SegmentSet {
             try {
                 truncateFrom(position);
             } catch (IOException truncationFailure) {
-                failure.addSuppressed(truncationFailure);
+                throw new UnrevertedWriteException(failure, truncationFailure);
             }
             throw failure;
         }

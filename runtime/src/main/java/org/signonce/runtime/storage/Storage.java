@@ -83,4 +83,13 @@ public interface Storage {
 
     /** Creates a queue for blocking operations on {@link #getDisk}. */
     IoQueue createIoQueue();
+
+    /**
+     * Makes a failure in a log that is opened after this call halt the environment only once the writes in flight have run their callbacks. A
+     * client needs that, because its callers take an exception for a write without effect. A server halts at once, also while another write hangs.
+     */
+    void deferHalts();
+
+    /** Halts the environment after a failed disk operation, as {@link #deferHalts} specifies. */
+    void halt(String reason, Throwable cause);
 }

@@ -124,4 +124,13 @@ final class TerminalStorage implements Storage {
     public IoQueue createIoQueue() {
         throw createUnsupportedError("createIoQueue");
     }
+
+    /** All logs share one file, so their writes are already serial. */
+    @Override
+    public void deferHalts() {}
+
+    @Override
+    public void halt(String reason, Throwable cause) {
+        throw createUnsupportedError("halt");
+    }
 }
