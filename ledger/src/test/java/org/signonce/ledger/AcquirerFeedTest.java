@@ -75,8 +75,9 @@ class AcquirerFeedTest {
                 .containsExactlyInAnyOrderElementsOf(expected);
     }
 
-    @Test
-    void waitsAtThePaymentOfAMerchantWhoseRegistrationHasNotArrived() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsAtThePaymentOfAMerchantWhoseRegistrationHasNotArrived(boolean isRelayed) {
         SimulatedLedger.OwnedLock lock = ledger.fundLocks(
                         List.of(ledger.createOwnerKey(1)), 100, SimulatedLedger.DISTANT_HEIGHT)
                 .getFirst();
@@ -87,7 +88,12 @@ class AcquirerFeedTest {
                 .findFirst()
                 .orElseThrow();
         ledger.submit(new Operation.RegisterReversalKey(reversalKey.getPublicKey()), merchantKey);
-        ledger.submitAsAcquirer(ledger.certify(ledger.createSpend(lock, 0, 10, merchantKey)));
+        Certificate certificate = ledger.certify(ledger.createSpend(lock, 0, 10, merchantKey));
+        if (isRelayed) {
+            ledger.submit(certificate);
+        } else {
+            ledger.submitAsAcquirer(certificate);
+        }
 
         readToEnd(10);
         assertThat(followed).isEmpty();

@@ -157,10 +157,12 @@ final class AcquirerFeedQueries {
         return partition.getView().getAccount(payee).reversalKey() == null ? Membership.UNBOUND : Membership.FOREIGN;
     }
 
-    /** A gateway accepts payments only for a registered merchant, but this partition may learn of that as late as in the next batch. */
+    /**
+     * A gateway accepts payments only for a registered merchant, but this partition may learn of that as late as in the next batch. The
+     * submitter tells nothing, because any node may relay a gateway's certificate.
+     */
     private boolean mayPrecedeRegistration(StoredPaymentEvent stored) {
-        return stored.isFromGateway()
-                && stored.event().kind() != PaymentEvent.Kind.RETURNED
+        return stored.event().kind() != PaymentEvent.Kind.RETURNED
                 && partition.getView().getArchive().getSealedHeight()
                         <= stored.event().position().height();
     }
