@@ -175,6 +175,9 @@ final class Prefetcher {
                     reversals.listRefusalKeys(refund, signed.nonce()),
                     key -> index.prefetch(HistoryIndex.Kind.OPERATION, key));
             DataNotLoaded.forEach(
+                    reversals.listAttemptKeys(refund.spend(), signed.nonce()),
+                    key -> index.prefetch(HistoryIndex.Kind.REFUND, key));
+            DataNotLoaded.forEach(
                     reversals.listRefundNonces(signed.nonce()),
                     nonce -> index.prefetch(
                             HistoryIndex.Kind.REFUND, reversals.computeRefundKey(refund.spend(), nonce)));

@@ -47,6 +47,7 @@ import org.signonce.protocol.crypto.PublicKey;
  */
 public final class Reversals {
     private static final Domain REFUND_KEY_DOMAIN = new Domain("ledger/refund-key");
+    private static final Domain ATTEMPT_KEY_DOMAIN = new Domain("ledger/refund-attempt-key");
 
     private final NetworkId networkId;
     private final SpendRecords spends;
@@ -220,15 +221,22 @@ public final class Reversals {
         if (earlierAmount != null) {
             return earlierAmount == refund.amount() ? Outcome.APPLIED : Outcome.REFUND_ID_REUSED;
         }
+        List<Hash> attemptKeys = listAttemptKeys(spend, signed.nonce());
+        Long attemptedAmount = historyIndex.findFirst(HistoryIndex.Kind.REFUND, attemptKeys, ByteReader::readVarint);
+        if (attemptedAmount != null && attemptedAmount != refund.amount()) {
+            return Outcome.REFUND_ID_REUSED;
+        }
+        List<Hash> unusedAttemptKeys = attemptedAmount == null ? attemptKeys : List.of();
         if (refund.amount() > paidAmount - annotation.orderedRefundAmount) {
+            storeAmount(unusedAttemptKeys, refund);
             return Outcome.LIMIT_EXCEEDED;
         }
         long releaseHeight = holdReleaseHeight > 0 ? holdReleaseHeight : getWindowEndHeight(spend, certificate);
         if (batch.isVersion2() && releaseHeight < batch.getHeight()) {
+            storeAmount(unusedAttemptKeys, refund);
             return Outcome.INSUFFICIENT_FUNDS;
         }
-        refundKeys.forEach(refundKey ->
-                historyIndex.put(HistoryIndex.Kind.REFUND, refundKey, writer -> writer.writeVarint(refund.amount())));
+        storeAmount(refundKeys, refund);
         batch.addEntry(Entries.encodeRefund(signed.id(), refund.amount(), spend));
         if (canAdvance(spend, certificate, annotation)) {
             annotation.orderedRefundAmount += refund.amount();
@@ -293,6 +301,22 @@ public final class Reversals {
                 .map(nonce ->
                         Command.HoldFunds.forRefund(networkId, refund, nonce).holdId())
                 .toList();
+    }
+
+    /** Returns the keys of the amount with which a refund ID was first refused, or first needed a hold. It takes no other amount. */
+    public List<Hash> listAttemptKeys(Spend spend, long signedNonce) {
+        return batch.isVersion6()
+                ? listRefundNonces(signedNonce).stream()
+                        .map(nonce -> networkId.hash(
+                                ATTEMPT_KEY_DOMAIN,
+                                new ByteWriter().write(spend.id()).writeLong(nonce)))
+                        .toList()
+                : List.of();
+    }
+
+    private void storeAmount(List<Hash> keys, Operation.Refund refund) {
+        keys.forEach(
+                key -> historyIndex.put(HistoryIndex.Kind.REFUND, key, writer -> writer.writeVarint(refund.amount())));
     }
 
     public Hash computeRefundKey(Spend spend, long nonce) {
