@@ -8,6 +8,7 @@ import {
   decodeResponse,
   type Endpoint,
   ERROR_CODES,
+  type ErrorCode,
   formatEndpoint,
   type Method,
   type Transport,
@@ -21,6 +22,10 @@ const RUN_ATTESTED_CALL = {
   request: struct({ nonce: hashCodec, methodId: count, body: bytes }),
   response: struct({ body: bytes, signature: signatureCodec }),
 };
+
+const SIGNED_MESSAGE = /^\w+: ([0-9a-f]{128}) (.*)$/s;
+/** These say nothing about the node's state: a gateway limits the size itself, and a key proof is valid on one gateway only. */
+const UNSIGNED_ERRORS: readonly ErrorCode[] = ["TOO_LARGE", "UNAUTHENTICATED"];
 
 export type TransportOptions = {
   /** The HTTPS base URLs of gateways, through whose wallet API all calls go. Required in a browser. */
@@ -55,7 +60,7 @@ function parseError(status: number, body: Uint8Array): CallError | undefined {
 
 /**
  * Reaches every node through one gateway's wallet API, and moves to the next gateway when that one fails. It accepts a
- * response of the ledger or a guarantor only with that node's signature of this very call.
+ * response or final error of the ledger or a guarantor only with that node's signature of this very call.
  */
 export class HttpsTransport implements Transport {
   readonly #urls: readonly string[];
@@ -83,9 +88,27 @@ export class HttpsTransport implements Transport {
       return this.#postCall(endpoint, method, request, timeoutMillis);
     const call = { nonce: generateHex(32), methodId: method.id, body: encode(method.request, request) };
     const urlIndex = this.#selectUrlIndex(endpoint);
-    const { body, signature } = await this.#postCall(endpoint, RUN_ATTESTED_CALL, call, timeoutMillis);
-    const parts = [encode(count, attester.partitionIndex), encode(RUN_ATTESTED_CALL.request, call), body];
-    if (!verifySignature(attester.key, computeHash(this.network.networkId, "access/answer", ...parts), signature)) {
+    const isSigned = (domain: string, answer: Uint8Array, signature: string) => {
+      const parts = [encode(count, attester.partitionIndex), encode(RUN_ATTESTED_CALL.request, call), answer];
+      return verifySignature(attester.key, computeHash(this.network.networkId, domain, ...parts), signature);
+    };
+    const { body, signature } = await this.#postCall(endpoint, RUN_ATTESTED_CALL, call, timeoutMillis).catch(
+      (error) => {
+        if (!(error instanceof CallError) || error.retryable || this.#isClosed) throw error;
+        const [, failureSignature, message = ""] = SIGNED_MESSAGE.exec(error.message) ?? [];
+        const encodedCode = Uint8Array.of(ERROR_CODES.indexOf(error.code) + 1);
+        if (failureSignature && isSigned("access/failure", encodedCode, failureSignature)) {
+          throw new CallError(error.code, message);
+        }
+        this.#urlIndexByNode.set(formatEndpoint(endpoint), (urlIndex + 1) % this.#urls.length);
+        if (UNSIGNED_ERRORS.includes(error.code)) throw error;
+        throw new CallError(
+          "UNAVAILABLE",
+          `a gateway sent an error that ${formatEndpoint(endpoint)} has not signed: ${error.message}`,
+        );
+      },
+    );
+    if (!isSigned("access/answer", body, signature)) {
       this.#selectGatewayAfter(urlIndex);
       throw new CallError("UNAVAILABLE", `a gateway sent a response that ${formatEndpoint(endpoint)} has not signed`);
     }

@@ -41,7 +41,7 @@ import {
   signedHeaderCodec,
   spendCodec,
 } from "./objects.js";
-import { NO_RESTRICTION, type OwnerStatus, ownerStatusCodec, type Restriction } from "./owner-status.js";
+import { type OwnerStatus, ownerStatusCodec, type Restriction } from "./owner-status.js";
 import { normalizePublicKey, validatePublicKey } from "./public-key.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
 import type { Signer, SigningKey } from "./signer.js";
@@ -598,21 +598,9 @@ export class Ledger {
     return status;
   }
 
-  /** Asks the partition of the account. A ledger of version 0.4.0 lacks the method, and restricts nobody. */
-  getRestriction(owner: Hex): Promise<Restriction> {
-    const partition = this.#network.getAccountPartition(owner);
-    const deadline = new Deadline(this.#timeoutMillis);
-    return retryUntil(`ledger method ${METHODS.getOwnerStatus.id}`, deadline, () =>
-      this.#transport
-        .call(partition, METHODS.getOwnerStatus, owner, Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS))
-        .then(
-          ({ restriction }) => restriction,
-          (error) => {
-            if (error instanceof CallError && error.code === "UNKNOWN_METHOD") return NO_RESTRICTION;
-            throw error;
-          },
-        ),
-    );
+  /** Asks the partition of the account. */
+  async getRestriction(owner: Hex): Promise<Restriction> {
+    return (await this.#call(this.#network.getAccountPartition(owner), METHODS.getOwnerStatus, owner)).restriction;
   }
 
   /** Returns `undefined` if the lock does not exist yet. */
@@ -699,18 +687,9 @@ export class Ledger {
     return this.#call(this.#network.getRegistryPartition(), METHODS.getRegistry, undefined, 0, timeoutMillis);
   }
 
-  /** Returns the amount of the largest new lock. A ledger of release 0.4.0 lacks the method, and has no limit. */
-  async getMaxLockAmount(timeoutMillis = this.#timeoutMillis): Promise<bigint> {
-    const partition = this.#network.getRegistryPartition();
-    const deadline = new Deadline(timeoutMillis);
-    return retryUntil("the largest lock", deadline, () =>
-      this.#transport
-        .call(partition, METHODS.getLockLimit, undefined, Math.min(deadline.remainingMillis, ATTEMPT_TIMEOUT_MILLIS))
-        .catch((error) => {
-          if (error instanceof CallError && error.code === "UNKNOWN_METHOD") return NO_LOCK_LIMIT;
-          throw error;
-        }),
-    );
+  /** Returns the amount of the largest new lock. */
+  getMaxLockAmount(timeoutMillis = this.#timeoutMillis): Promise<bigint> {
+    return this.#call(this.#network.getRegistryPartition(), METHODS.getLockLimit, undefined, 0, timeoutMillis);
   }
 
   /** Returns the current addresses, CA and revocations of each operator that has changed them. */

@@ -44,6 +44,38 @@ test("a relayed answer is refused if it is changed, replayed or from another par
   );
 });
 
+test("a relayed final error counts only with the node's signature of this call and code", async (context) => {
+  const notFoundCode = "08";
+  const origins = new Set<string>();
+  const transport = new HttpsTransport(NETWORK, ["https://127.0.0.1", "https://127.0.0.2"]);
+  const callWith = (createMessage: (call: Uint8Array) => string) => {
+    context.mock.method(platform, "postBytes", async (url: string, call: Uint8Array) => {
+      origins.add(new URL(url).origin);
+      const error = { code: "not_found", message: createMessage(call) };
+      return { status: 404, body: Buffer.from(JSON.stringify({ error })) };
+    });
+    return transport.call(NETWORK.getRegistryPartition(), { id: 1, request: u8, response: u8 }, 0, 60_000);
+  };
+  const signMessage = (call: Uint8Array, partition: string, code: string) =>
+    `${LEDGER_KEY.sign(computeHash(NETWORK.networkId, "access/failure", partition, call, code))} no such lock`;
+  let message = "";
+  const signOnce = (call: Uint8Array) => {
+    message ||= signMessage(call, "00", notFoundCode);
+    return message;
+  };
+
+  await assert.rejects(callWith(signOnce), { code: "NOT_FOUND", message: "NOT_FOUND: no such lock" });
+  for (const createMessage of [
+    signOnce,
+    () => "no such lock",
+    (call: Uint8Array) => signMessage(call, "01", notFoundCode),
+    (call: Uint8Array) => signMessage(call, "00", "07"),
+  ]) {
+    await assert.rejects(callWith(createMessage), { code: "UNAVAILABLE" });
+  }
+  assert.equal(origins.size, 2);
+});
+
 test("calls leave a gateway that cannot reach their node", async (context) => {
   let cutOffOrigin: string | undefined;
   context.mock.method(platform, "postBytes", async (url: string) => {

@@ -260,7 +260,6 @@ export class MockNetwork extends MockTransport {
         return this.#registeredTransfersByNonce.get(nonce) ?? Promise.reject(new CallError("NOT_FOUND", nonce));
       },
       [GET_LOCK_LIMIT]: () => {
-        if (!this.isLedgerUpgraded) throw new CallError("UNKNOWN_METHOD", "unknown method get_lock_limit");
         return this.maxLockAmount;
       },
       [READ_FUNDINGS]: () => ({ fundings: [], nextMaxIndex: 0n }),

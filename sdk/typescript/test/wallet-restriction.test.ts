@@ -27,11 +27,14 @@ test("a frozen wallet pays only from locks that precede the compliance key", asy
   await assert.rejects(wallet.pay(createInvoice(1n)), { code: "frozen" });
 });
 
-test("a ledger without the method restricts nobody", async (context) => {
+test("an unsigned error does not lift a restriction", async (context) => {
   const { wallet, transport } = await createWallet(context, 500n);
+  const restriction: Restriction = { ...NO_RESTRICTION, isFrozen: true, complianceHeight: 1n };
+  let callCount = 0;
   transport.handlers[GET_OWNER_STATUS] = () => {
-    throw new CallError("UNKNOWN_METHOD", "no method has ID 630");
+    if (callCount++ === 0) throw new CallError("UNKNOWN_METHOD", "no method has ID 630");
+    return createOwnerStatus(wallet.publicKey, restriction);
   };
 
-  assert.deepEqual((await wallet.synchronize()).restriction, NO_RESTRICTION);
+  assert.deepEqual((await wallet.synchronize()).restriction, restriction);
 });

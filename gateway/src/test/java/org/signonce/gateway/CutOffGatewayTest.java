@@ -5,7 +5,9 @@ import static org.signonce.gateway.GatewayFixture.PRICE;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,8 +65,9 @@ class CutOffGatewayTest {
         assertPaymentsSettle(600);
     }
 
-    @Test
-    void relayedClaimRanksFirst() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void relayedClaimRanksFirst(boolean hasDishonestRelays) {
         fixture.submitOperation(
                 new Operation.RegisterAcquirer(
                         fixture.keys.createKey().getPublicKey(), fixture.reversalKey.getPublicKey()),
@@ -73,6 +76,11 @@ class CutOffGatewayTest {
         Payment claim = payer.signConflict(settled);
         fixture.ledger.submitCertificates(List.of(fixture.keys.certify(settled, 0, 3, 4)), _ -> {});
         fixture.runBatches(1);
+        if (hasDishonestRelays) {
+            fixture.guarantors
+                    .subList(0, 4)
+                    .forEach(guarantor -> guarantor.startEndorsementMisroutingRelay(fixture.directory));
+        }
         fixture.guarantors.getLast().startRelay(fixture.directory);
         blockLedgerLinks(3);
 
@@ -92,6 +100,53 @@ class CutOffGatewayTest {
         blockLedgerLinks(3);
 
         assertPaymentsSettle(5);
+    }
+
+    @Test
+    void receiptsOfAnotherPartitionDoNotEndTheSearchForARelay() {
+        fixture.guarantors.getFirst().startMisroutingRelay(fixture.directory);
+        blockLedgerLinks(3);
+        assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.runBatches(8);
+
+        fixture.guarantors.getLast().startRelay(fixture.directory);
+        fixture.runBatches(8);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
+    }
+
+    @Test
+    void addressesOfOneOperatorDoNotHideTheOtherRelays() {
+        List<ScriptedGuarantor> guarantors = fixture.guarantors.stream()
+                .sorted(Comparator.comparing(guarantor -> guarantor.key.getPublicKey()))
+                .toList();
+        guarantors.getFirst().listFalseAddresses();
+        guarantors.getLast().startRelay(fixture.directory);
+        fixture.reconfigureGateways(Map.of());
+        blockLedgerLinks(3);
+
+        assertPaymentsSettle(5);
+    }
+
+    @Test
+    void silentRelayLosesItsTurns() {
+        ScriptedGuarantor silent = fixture.guarantors.getFirst();
+        silent.startSilentRelay(fixture.directory);
+        fixture.guarantors.getLast().startRelay(fixture.directory);
+        blockLedgerLinks(3);
+        for (int count = 0; count < 10; count++) {
+            assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+            fixture.runBatches(2);
+        }
+        fixture.runBatches(15);
+
+        for (int count = 0; count < 100; count++) {
+            assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+            fixture.simulation.runFor(Duration.ofMillis(20));
+        }
+        fixture.runBatches(3);
+
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(110 * PRICE);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,23 @@ class RevokedKeyTest {
         }
         fixture.setBehavior(Behavior.HONEST, 5);
         assertThat(fixture.submitPayment(payer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("revoked_operators", List.of(getOperatorKey(0)));
+    }
+
+    @Test
+    void addressesOfOneOperatorDoNotHideARevocation() {
+        startNetwork(5, 5, 7, 30_000);
+        List<ScriptedGuarantor> guarantors = fixture.guarantors.stream()
+                .sorted(Comparator.comparing(guarantor -> guarantor.key.getPublicKey()))
+                .toList();
+        guarantors.getFirst().listFalseAddresses();
+        guarantors.getLast().startRelay(fixture.directory);
+        fixture.reconfigureGateways(Map.of());
+        injectFault(Fault.ALL_CUT_OFF_FROM_THE_LEDGER);
+
+        revokeKey(0);
+        fixture.simulation.runFor(DEADLINE);
+
         assertThat(fixture.gateways[0].getStatus()).containsEntry("revoked_operators", List.of(getOperatorKey(0)));
     }
 

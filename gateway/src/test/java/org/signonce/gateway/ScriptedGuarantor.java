@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
@@ -23,6 +24,7 @@ import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
@@ -31,6 +33,7 @@ import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.Endpoint;
@@ -81,7 +84,7 @@ final class ScriptedGuarantor {
 
     private final NetworkId networkId;
     private final Environment environment;
-    private final RoutingTable table;
+    private RoutingTable table;
     private final Map<Hash, List<Spend>> spendsByLock = new HashMap<>();
     private final Set<Hash> reversedIds = new HashSet<>();
     private final Set<Statement> statements = new HashSet<>();
@@ -139,22 +142,64 @@ final class ScriptedGuarantor {
 
     /** Relays probes, and answers each bundle with a receipt that the ledger has not signed. */
     void startDishonestRelay(NetworkDirectory directory) {
+        registerMisroutedMethod(directory, RelayMethods.GET_TIME, LedgerMethods.GET_TIME, 0);
+        environment
+                .getNetwork()
+                .register(
+                        RelayMethods.SUBMIT_CERTIFICATES,
+                        (_, request, reply) -> reply.respond(Receipt.sign(
+                                networkId,
+                                Receipt.hashSubmission(networkId, request.body()),
+                                List.of(new Decision(Outcome.SETTLED, 1)),
+                                key)));
+    }
+
+    /** Passes every relayed call to the next partition, whose signatures are as valid. */
+    void startMisroutingRelay(NetworkDirectory directory) {
+        registerMisroutedMethod(directory, RelayMethods.GET_TIME, LedgerMethods.GET_TIME, 1);
+        registerMisroutedMethod(directory, RelayMethods.SUBMIT_CERTIFICATES, LedgerMethods.SUBMIT_CERTIFICATES, 1);
+    }
+
+    /** Relays a bundle correctly, and passes its endorsement to the next partition. */
+    void startEndorsementMisroutingRelay(NetworkDirectory directory) {
+        registerMisroutedMethod(directory, RelayMethods.GET_TIME, LedgerMethods.GET_TIME, 0);
+        registerMisroutedMethod(directory, RelayMethods.SUBMIT_CERTIFICATES, LedgerMethods.SUBMIT_CERTIFICATES, 0);
+        registerMisroutedMethod(
+                directory, RelayMethods.SUBMIT_ENDORSED_CERTIFICATES, EndorsementMethods.SUBMIT_CERTIFICATES, 1);
+    }
+
+    /** Relays probes, and answers no bundle. */
+    void startSilentRelay(NetworkDirectory directory) {
+        registerMisroutedMethod(directory, RelayMethods.GET_TIME, LedgerMethods.GET_TIME, 0);
+        environment.getNetwork().register(RelayMethods.SUBMIT_CERTIFICATES, (_, _, _) -> {});
+    }
+
+    /** Lists as many further addresses as a routing table holds. No node has them. */
+    void listFalseAddresses() {
+        List<String> addresses = IntStream.range(0, RoutingTable.MAX_NODES)
+                .mapToObj(index ->
+                        new Endpoint(endpoint.organization(), endpoint.host(), endpoint.port() + index).toAddress())
+                .toList();
+        table = new RoutingTable(table.version() + 1, addresses, table.routes());
+    }
+
+    private <Q, R> void registerMisroutedMethod(
+            NetworkDirectory directory,
+            Method<RelayMethods.Request<Q>, R> relayMethod,
+            Method<Q, R> ledgerMethod,
+            int partitionOffset) {
         Network network = environment.getNetwork();
+        List<NetworkDirectory.LedgerPartition> partitions = directory.ledgerPartitions();
         network.register(
-                RelayMethods.GET_TIME,
+                relayMethod,
                 (_, request, reply) -> network.call(
-                        directory.ledgerPartitions().get(request.partition()).primary(),
-                        LedgerMethods.GET_TIME,
+                        partitions
+                                .get((request.partition() + partitionOffset) % partitions.size())
+                                .primary(),
+                        ledgerMethod,
                         request.body(),
                         LedgerRelay.PROBE_TIMEOUT,
                         result -> result.sendTo(reply)));
-        network.register(
-                RelayMethods.SUBMIT_CERTIFICATES,
-                (_, request, reply) -> reply.respond(Receipt.sign(
-                        networkId,
-                        Receipt.hashSubmission(networkId, request.body()),
-                        List.of(new Decision(Outcome.SETTLED, 1)),
-                        key)));
     }
 
     /** Occupies the queue for {@code duration}, as a garbage collection would. */

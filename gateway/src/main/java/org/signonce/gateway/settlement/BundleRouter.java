@@ -7,9 +7,13 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.LedgerRelay;
+import org.signonce.client.ledger.RelayRotation;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.api.ledger.CertificateEffect;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Endorsement;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.codec.ByteReader;
@@ -41,7 +45,6 @@ final class BundleRouter {
     private final int partition;
     private final Set<Submission> directSubmissions = new LinkedHashSet<>();
     private boolean isCutOff;
-    private boolean lacksRelay;
     private boolean isChecking;
     private boolean isCheckRequested;
 
@@ -106,11 +109,12 @@ final class BundleRouter {
             if (!isUnreachable) {
                 isCutOff = false;
                 relays.clearRelays();
-            } else if (!hadRelay || lacksRelay) {
-                lacksRelay = false;
+            } else {
+                // The known relays may all be dishonest, so the search continues.
                 relays.probeCandidates();
-            } else if (!isCutOff) {
-                switchToRelays();
+                if (hadRelay && !isCutOff) {
+                    switchToRelays();
+                }
             }
             environment.schedule(CHECK_INTERVAL, () -> {
                 isChecking = false;
@@ -131,13 +135,12 @@ final class BundleRouter {
 
     private void relaySubmission(Submission submission) {
         environment.offload(() -> readCommitteeIds(submission.bundle), committeeIds -> {
-            Endpoint relay = relays.selectRelay(committeeIds);
+            RelayRotation.Candidate relay = relays.selectRelay(committeeIds);
             if (relay != null) {
                 relayBundle(relay, submission);
                 return;
             }
             isCutOff &= relays.hasRelay();
-            lacksRelay = isCutOff;
             // This code moves the bundle behind those of other committees, which may have a relay.
             submission.callback.accept(new CallResult.Failure<>(
                     ErrorCode.FAILED_PRECONDITION, "no relay serves committees " + committeeIds));
@@ -145,23 +148,27 @@ final class BundleRouter {
     }
 
     /** The ledger sees only the relay's certificate, so a claim needs the endorsement to rank first. */
-    private void relayBundle(Endpoint relay, Submission submission) {
+    private void relayBundle(RelayRotation.Candidate relay, Submission submission) {
+        Consumer<CallResult<Receipt>> callback = result -> {
+            relays.finishCall(relay, result instanceof CallResult.Success);
+            submission.callback.accept(result);
+        };
         callRelay(
-                relay,
+                relay.endpoint(),
                 RelayMethods.SUBMIT_CERTIFICATES,
                 submission.bundle,
                 submission.bundle,
-                CallResult.forwardFailure(submission.callback, receipt -> {
+                CallResult.forwardFailure(callback, receipt -> {
                     Endorsement endorsement = ledger.endorseClaims(submission.bundle, receipt);
                     if (endorsement == null) {
-                        submission.callback.accept(new CallResult.Success<>(receipt));
+                        callback.accept(new CallResult.Success<>(receipt));
                     } else {
                         callRelay(
-                                relay,
+                                relay.endpoint(),
                                 RelayMethods.SUBMIT_ENDORSED_CERTIFICATES,
                                 endorsement,
                                 endorsement.encode(),
-                                result -> submission.callback.accept(result.map(_ -> receipt)));
+                                result -> callback.accept(result.map(_ -> receipt)));
                     }
                 }));
     }
@@ -183,17 +190,31 @@ final class BundleRouter {
                         result -> {
                             if (result instanceof CallResult.Success<Receipt>(Receipt receipt)
                                     && receipt.verify(parameters, submitted)) {
-                                callback.accept(result);
+                                // The failure's code moves the bundle behind the others, in case the relay is honest.
+                                callback.accept(
+                                        receipt.decisions().stream().allMatch(BundleRouter::isConclusive)
+                                                ? result
+                                                : new CallResult.Failure<>(
+                                                        ErrorCode.FAILED_PRECONDITION,
+                                                        "relay %s returned a receipt without a conclusive decision"
+                                                                .formatted(relay)));
                                 return;
                             }
-                            // A relay may lie about its failure, so each failure removes it until its next probe.
-                            relays.removeRelay(relay);
                             boolean isOverloaded = result instanceof CallResult.Failure<Receipt> failure
                                     && failure.code() == ErrorCode.OVERLOADED;
                             callback.accept(new CallResult.Failure<>(
                                     isOverloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
                                     "relay %s returned no valid receipt".formatted(relay)));
                         });
+    }
+
+    /**
+     * Returns whether only the certificate's own partition gives {@code decision}, and never changes it. A receipt names neither its
+     * partition, its method nor its time, so a relay can get any other decision from the wrong partition or method, or replay it.
+     */
+    private static boolean isConclusive(Decision decision) {
+        return decision.outcome().getCertificateEffect() != CertificateEffect.NONE
+                || decision.outcome() == Outcome.LOCK_RECLAIMED;
     }
 
     private Set<Integer> readCommitteeIds(byte[] bundle) {

@@ -1,14 +1,19 @@
 package org.signonce.gateway.settlement;
 
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRelay;
+import org.signonce.client.ledger.RelayRotation;
+import org.signonce.client.ledger.RelayRotation.Candidate;
+import org.signonce.client.ledger.RelayRotation.Source;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.api.ledger.RelayMethods;
@@ -20,13 +25,16 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 
-/** Finds the nodes that reach one ledger partition, by asking them for the ledger's signature of a fresh nonce. */
+/**
+ * Finds the nodes that reach one ledger partition, by asking them for the ledger's signature of a fresh nonce. A dishonest relay can pass
+ * that probe, so an operator has at most one relay, and its failures and open calls move it behind the others.
+ */
 final class RelayFinder {
     /** Bounds what a ledger outage costs in a large network. Successive searches continue through the candidates. */
     private static final int MAX_PROBES = 32;
 
-    /** {@code operator} is null for a node whose role may read the payments of every committee. */
-    private record Relay(Endpoint endpoint, @Nullable PublicKey operator) {}
+    /** A relay with one more failure is used only when the others have this many more open calls. */
+    private static final int OPEN_CALLS_PER_FAILURE = 8;
 
     private final Environment environment;
     private final NetworkDirectory directory;
@@ -34,10 +42,15 @@ final class RelayFinder {
     private final Endpoint self;
     private final int partition;
 
-    /** The relays with a successful probe, least recently used first. */
-    private final SequencedSet<Relay> relays = new LinkedHashSet<>();
+    private final RelayRotation rotation = new RelayRotation();
 
-    private int nextCandidateIndex;
+    /** The relay of each source with a successful probe, least recently used first. */
+    private final SequencedMap<Source, Candidate> relaysBySource = new LinkedHashMap<>();
+
+    private final Map<Source, Integer> openCallCounts = new HashMap<>();
+
+    /** Each success takes one failure back. */
+    private final Map<Source, Integer> failureCounts = new HashMap<>();
 
     RelayFinder(Environment environment, NetworkDirectory directory, Receiver receiver, Endpoint self, int partition) {
         this.environment = environment;
@@ -47,65 +60,83 @@ final class RelayFinder {
         this.partition = partition;
     }
 
+    /** Probes the next sources that have no relay. */
     void probeCandidates() {
-        List<Relay> candidates = listCandidates();
-        for (int count = Math.min(MAX_PROBES, candidates.size()); count > 0; count--) {
-            nextCandidateIndex %= candidates.size();
-            Relay candidate = candidates.get(nextCandidateIndex++);
+        var sources = RelayRotation.listSources(
+                listDirectoryNodes(), receiver.getGuarantors().getEndpointsByOperator());
+        sources.replaceAll((source, endpoints) -> relaysBySource.containsKey(source) ? List.of() : endpoints);
+        for (Candidate candidate : rotation.selectCandidates(sources, MAX_PROBES)) {
             Hash nonce = Hash.createRandom(environment.getRandom());
             environment
                     .getNetwork()
                     .call(
-                            candidate.endpoint,
+                            candidate.endpoint(),
                             RelayMethods.GET_TIME,
                             new RelayMethods.Request<>(partition, nonce),
                             LedgerRelay.PROBE_TIMEOUT,
                             result -> {
                                 if (result instanceof CallResult.Success<TimeReply>(TimeReply reply)
                                         && reply.verify(directory.parameters(), nonce)) {
-                                    relays.add(candidate);
+                                    relaysBySource.putIfAbsent(candidate.source(), candidate);
                                 }
                             });
         }
     }
 
     boolean hasRelay() {
-        return !relays.isEmpty();
+        return !relaysBySource.isEmpty();
     }
 
     /**
-     * Returns a relay that may read the payments of {@code committeeIds}, or null. A gateway is preferred, because a claim has
-     * priority only if a gateway has submitted it.
+     * Returns a relay that may read the payments of {@code committeeIds}, or null. The caller must pass it to {@link #finishCall}. A gateway
+     * without failures is preferred, because a claim that it submits has priority without an endorsement.
      */
     @Nullable
-    Endpoint selectRelay(Set<Integer> committeeIds) {
-        Optional<Relay> selected = relays.stream()
+    Candidate selectRelay(Set<Integer> committeeIds) {
+        Optional<Candidate> selected = relaysBySource.values().stream()
                 .filter(relay -> committeeIds.stream().allMatch(committeeId -> mayReadCommittee(relay, committeeId)))
-                .min(Comparator.comparing(relay -> !isOwnOrganization(relay.endpoint)));
-        selected.ifPresent(relays::addLast);
-        return selected.map(Relay::endpoint).orElse(null);
+                .min(Comparator.comparingInt(this::computeRank));
+        selected.ifPresent(relay -> {
+            relaysBySource.putLast(relay.source(), relay);
+            openCallCounts.merge(relay.source(), 1, Integer::sum);
+        });
+        return selected.orElse(null);
     }
 
-    void removeRelay(Endpoint endpoint) {
-        relays.removeIf(relay -> relay.endpoint.equals(endpoint));
+    /** A relay may lie about its failure, so each failure removes it until its next probe. */
+    void finishCall(Candidate relay, boolean isSuccess) {
+        Source source = relay.source();
+        openCallCounts.merge(source, -1, Integer::sum);
+        failureCounts.put(source, Math.max(0, failureCounts.getOrDefault(source, 0) + (isSuccess ? -1 : 1)));
+        if (!isSuccess) {
+            relaysBySource.remove(source, relay);
+        }
     }
 
     void clearRelays() {
-        relays.clear();
-        nextCandidateIndex = 0;
+        relaysBySource.clear();
+        failureCounts.clear();
     }
 
-    private boolean mayReadCommittee(Relay relay, int committeeId) {
+    private int computeRank(Candidate relay) {
+        int failureCount = failureCounts.getOrDefault(relay.source(), 0);
+        return failureCount == 0 && isOwnOrganization(relay.endpoint())
+                ? -1
+                : OPEN_CALLS_PER_FAILURE * failureCount + openCallCounts.getOrDefault(relay.source(), 0);
+    }
+
+    /** The role of a node in the network directory may read the payments of every committee. */
+    private boolean mayReadCommittee(Candidate relay, int committeeId) {
+        PublicKey operator = relay.source().operator();
         Committee committee = receiver.getRegistry().findCommittee(committeeId);
-        return relay.operator == null
-                || (committee != null && committee.operators().contains(relay.operator));
+        return operator == null || (committee != null && committee.operators().contains(operator));
     }
 
     private boolean isOwnOrganization(Endpoint endpoint) {
         return endpoint.organization().equals(self.organization());
     }
 
-    private List<Relay> listCandidates() {
+    private Set<Endpoint> listDirectoryNodes() {
         Set<Endpoint> endpoints = new LinkedHashSet<>();
         directory
                 .gatewayGroups()
@@ -118,11 +149,6 @@ final class RelayFinder {
         }
         endpoints.remove(self);
         endpoints.remove(directory.ledgerPartitions().get(partition).primary());
-        List<Relay> candidates = new ArrayList<>();
-        endpoints.forEach(endpoint -> candidates.add(new Relay(endpoint, null)));
-        receiver.getGuarantors()
-                .getEndpointsByOperator()
-                .forEach((operator, nodes) -> nodes.forEach(endpoint -> candidates.add(new Relay(endpoint, operator))));
-        return candidates;
+        return endpoints;
     }
 }

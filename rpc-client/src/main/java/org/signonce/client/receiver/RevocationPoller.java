@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.ledger.LedgerRouting;
+import org.signonce.client.ledger.RelayRotation;
 import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.RevocationMethods;
 import org.signonce.protocol.api.ledger.RevokedKeys;
@@ -41,12 +42,12 @@ final class RevocationPoller {
     private final List<Endpoint> trustedGateways;
     private final GuarantorClient guarantors;
     private final CommitteeRegistry registry;
+    private final RelayRotation rotation = new RelayRotation();
 
     /** When the newest query was sent that the ledger or a trusted gateway has answered. */
     private long answeredQueryMillis = Long.MIN_VALUE;
 
     private long unansweredPollCount;
-    private int nextRelayIndex;
 
     RevocationPoller(
             Environment environment,
@@ -130,11 +131,10 @@ final class RevocationPoller {
 
     /** A relay can replay an old list, so its answer adds keys but does not count for {@link #isCurrent}. */
     private void queryRelays() {
-        List<Endpoint> relays = listRelays();
+        var sources = RelayRotation.listSources(listDirectoryRelays(), guarantors.getEndpointsByOperator());
         var request = new RelayMethods.Request<>(LedgerRouting.COORDINATOR_PARTITION, Empty.INSTANCE);
-        for (int count = Math.min(RELAYS_PER_POLL, relays.size()); count > 0; count--) {
-            nextRelayIndex %= relays.size();
-            Endpoint relay = relays.get(nextRelayIndex++);
+        for (RelayRotation.Candidate candidate : rotation.selectCandidates(sources, RELAYS_PER_POLL)) {
+            Endpoint relay = candidate.endpoint();
             environment.getNetwork().call(relay, RelayMethods.GET_REVOKED_KEYS, request, CALL_TIMEOUT, result -> {
                 if (result instanceof CallResult.Success<RevokedKeys>(RevokedKeys answer)) {
                     addSignedKeys(answer);
@@ -143,13 +143,12 @@ final class RevocationPoller {
         }
     }
 
-    private List<Endpoint> listRelays() {
+    private List<Endpoint> listDirectoryRelays() {
         List<Endpoint> relays = new ArrayList<>();
         directory.watchtowerGroups().forEach(group -> relays.addAll(group.members()));
         directory
                 .ledgerPartitions()
                 .forEach(nodes -> Optional.ofNullable(nodes.mirror()).ifPresent(relays::add));
-        guarantors.getEndpointsByOperator().values().forEach(relays::addAll);
         return relays;
     }
 

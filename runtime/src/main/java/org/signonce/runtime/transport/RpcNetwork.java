@@ -3,6 +3,7 @@ package org.signonce.runtime.transport;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -85,11 +86,13 @@ public final class RpcNetwork implements Network {
             }
             ReplyChannel channel = ((ChannelResponder<?>) responder).channel;
             UnaryOperator<byte[]> signResponse = body -> call.signResponse(networkId, key, partitionIndex, body);
+            BiFunction<ErrorCode, String, String> signFailure =
+                    (code, message) -> call.signFailure(networkId, key, partitionIndex, code, message);
             decodeRequest(
                             caller,
                             call.methodId(),
                             call.body(),
-                            new AttestingChannel(environment, channel, responder, signResponse))
+                            new AttestingChannel(environment, channel, responder, signResponse, signFailure))
                     .run();
         });
     }
@@ -212,12 +215,17 @@ public final class RpcNetwork implements Network {
             Environment environment,
             ReplyChannel delegate,
             Responder<byte[]> responder,
-            UnaryOperator<byte[]> signResponse)
+            UnaryOperator<byte[]> signResponse,
+            BiFunction<ErrorCode, String, String> signFailure)
             implements ReplyChannel {
         @Override
         public void send(CallResult<byte[]> reply) {
             if (reply instanceof CallResult.Success<byte[]>(byte[] body)) {
                 environment.offload(() -> signResponse.apply(body), responder::respond);
+            } else if (reply instanceof CallResult.Failure<byte[]>(ErrorCode code, String message)
+                    && !code.isRetryable()) {
+                // The caller acts on such a failure, as on the absence of a lock.
+                environment.offload(() -> signFailure.apply(code, message), signed -> responder.fail(code, signed));
             } else {
                 delegate.send(reply);
             }
