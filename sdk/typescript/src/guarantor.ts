@@ -6,6 +6,8 @@ import { Deadline, retryUntil } from "./retry.js";
 import { CallError, type Endpoint, type Method, type Transport } from "./transport.js";
 
 export const MAX_QUERY_LOCKS = 1024;
+const MAX_NODES = 1024;
+const MAX_SHARDS = 4096;
 const TIMEOUT_MILLIS = 3_000;
 const ATTEMPT_TIMEOUT_MILLIS = 1_500;
 
@@ -15,14 +17,14 @@ const GET_ROUTING_TABLE = {
   request: empty,
   response: struct({
     version: varint,
-    addresses: list(string),
-    routes: list(struct({ startKey: varint, addressIndex: count })),
+    addresses: list(string, MAX_NODES),
+    routes: list(struct({ startKey: varint, addressIndex: count }), MAX_SHARDS),
   }),
 };
 const GET_OFFSETS = {
   id: 102,
   request: struct({ partitionKey: varint, items: list(hashCodec, MAX_QUERY_LOCKS) }),
-  response: list(varint),
+  response: list(varint, MAX_QUERY_LOCKS),
   listLockIds: ({ items }: { items: readonly Hex[] }) => items,
 };
 

@@ -11,20 +11,8 @@ import { HttpsTransport } from "../src/https-transport.js";
 import { createHostLookup, type HostLookup } from "../src/node/host-lookup.js";
 import { TlsTransport } from "../src/node/tls-transport.js";
 import { NETWORK } from "./fixtures.js";
+import { CERTIFICATE, PRIVATE_KEY } from "./tls-identity.js";
 
-/** A self-signed identity for the mock servers on loopback. It is valid for 100 years. */
-const CERTIFICATE = `-----BEGIN CERTIFICATE-----
-MIIBNDCB56ADAgECAhQiE7zo6YZ4T2oMoJkmDIHgnkb3gzAFBgMrZXAwDzENMAsG
-A1UEAwwEdGVzdDAgFw0yNzAxMTAwMjMwMzJaGA8yMTI2MTIxNzAyMzAzMlowDzEN
-MAsGA1UEAwwEdGVzdDAqMAUGAytlcAMhAPbJVGkFjCaZFGnyYKuHwvkp/ff/JXvo
-mTaZYngeW0T+o1MwUTAdBgNVHQ4EFgQUxvFLxQ8wkc7gfczWQa4HAhrgoi8wHwYD
-VR0jBBgwFoAUxvFLxQ8wkc7gfczWQa4HAhrgoi8wDwYDVR0TAQH/BAUwAwEB/zAF
-BgMrZXADQQBFeW6zbuaq175jwgJlWOjH7mu+IHBNdC9tQBncsWk9MKi1JA62MM6P
-BjbSZmPvyeXlGfOuzYBBdoC8g1jcGmIE
------END CERTIFICATE-----`;
-const PRIVATE_KEY = `-----BEGIN PRIVATE KEY-----
-MC4CAQAwBQYDK2VwBCIEIIaO7q5sSVEfQPaNvgtyTtO6pQaaRTT3XYX1E1jU3L6F
------END PRIVATE KEY-----`;
 const TIMEOUT_MILLIS = 10_000;
 const ECHO = { id: 1, request: count, response: count };
 const REPEATABLE_ECHO = { ...ECHO, isRepeatable: () => true };

@@ -9,11 +9,14 @@ import {
   type Method,
   type Transport,
 } from "../transport.js";
+import { type Frame, FrameDecoder, FrameKind, HEADER_BYTES } from "./frame-decoder.js";
 import { createLookupOptions, type HostLookup, lookUpHost } from "./host-lookup.js";
 import { SilenceDetector } from "./silence-detector.js";
 
-const HEADER_BYTES = 12;
-const MAX_BODY_BYTES = 8 << 20;
+/** The partial responses of all servers of one organization. */
+const MAX_PARTIAL_BYTES = 16 << 20;
+/** An operator's routing table can name a new address for each call. Beyond this many, its idle connections are closed. */
+const MAX_CONNECTIONS_PER_ORGANIZATION = 64;
 const MAX_QUEUED_BYTES = 32 << 20;
 const PING_TIMEOUT_MILLIS = 4_000;
 /** Below the 30 s after which the strictest NATs forget an idle connection. */
@@ -22,7 +25,6 @@ const REPLACEMENT_TIMEOUT_MILLIS = 3_000;
 /** Follows a replacement that was not needed, so that the clients of a slow server add few handshakes to its load. */
 const REPLACEMENT_PAUSE_MILLIS = 30_000;
 const MAX_FAILED_ADDRESSES = 32;
-const FrameKind = { request: 1, response: 2, error: 3, ping: 4, pong: 5 } as const;
 const errorCodec = struct({ code: enumeration(1, ERROR_CODES), message: string });
 
 type PendingCall = {
@@ -44,7 +46,8 @@ const PING_FRAME = encodeFrame(FrameKind.ping, 0, 0, new Uint8Array());
 
 /** Keeps one TLS connection per endpoint, and opens it on first use. */
 export class TlsTransport implements Transport {
-  readonly #connections = new Map<string, Connection>();
+  /** The connections of each organization by endpoint, the most recently used last. */
+  readonly #connections = new Map<string, Map<string, Connection>>();
   #isClosed = false;
 
   constructor(readonly lookUp: HostLookup = lookUpHost) {}
@@ -52,26 +55,41 @@ export class TlsTransport implements Transport {
   async call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: NoInfer<Q>, timeoutMillis: number): Promise<R> {
     if (this.#isClosed) throw new CallError("FAILED_PRECONDITION", "the client is closed");
     const name = formatEndpoint(endpoint);
-    let connection = this.#connections.get(name);
+    const connections = this.#connections.get(endpoint.organization) ?? new Map<string, Connection>();
+    this.#connections.set(endpoint.organization, connections);
+    let connection = connections.get(name);
     if (connection?.hasOtherTrust(endpoint))
       connection.close("the organization has changed its CA or revoked a certificate");
     if (connection === undefined || connection.isClosed) {
-      connection = new Connection(endpoint, name, this.lookUp, connection?.failedAddresses ?? []);
-      this.#connections.set(name, connection);
+      const countPartialBytes = () => [...connections.values()].reduce((sum, { heldBytes }) => sum + heldBytes, 0);
+      connection = new Connection(endpoint, name, this.lookUp, countPartialBytes, connection?.failedAddresses ?? []);
     }
+    connections.delete(name);
+    closeSurplusConnections(connections);
+    connections.set(name, connection);
     const isRepeatable = method.isRepeatable?.(request) ?? false;
     const response = await connection.call(method, encode(method.request, request), isRepeatable, timeoutMillis);
     return decodeResponse(endpoint, method, response);
   }
 
   closeIdleConnection(endpoint: Endpoint): void {
-    const connection = this.#connections.get(formatEndpoint(endpoint));
+    const connection = this.#connections.get(endpoint.organization)?.get(formatEndpoint(endpoint));
     if (connection?.isIdle) connection.close("the connection is idle");
   }
 
   close(): void {
     this.#isClosed = true;
-    for (const connection of this.#connections.values()) connection.close("the client is closed");
+    for (const connections of this.#connections.values())
+      for (const connection of connections.values()) connection.close("the client is closed");
+  }
+}
+
+function closeSurplusConnections(connections: Map<string, Connection>): void {
+  for (const [name, connection] of connections) {
+    if (connections.size < MAX_CONNECTIONS_PER_ORGANIZATION) return;
+    if (!connection.isIdle) continue;
+    connection.close("the connection is idle");
+    connections.delete(name);
   }
 }
 
@@ -88,7 +106,9 @@ class Connection {
   /** Undefined until the handshake of `#socket` completes. */
   #silenceDetector: SilenceDetector | undefined;
   #lastCallId = 0;
-  #input: Buffer = Buffer.alloc(0);
+  readonly #decoder = new FrameDecoder((kind, bodyBytes) => this.#checkFrame(kind, bodyBytes));
+  /** The requests and pings that the server has yet to answer. */
+  #unansweredCount = 0;
   #pingTimer: NodeJS.Timeout | undefined;
   #isClosed = false;
 
@@ -97,9 +117,19 @@ class Connection {
     readonly endpoint: Endpoint,
     readonly name: string,
     readonly lookUp: HostLookup,
+    readonly countPartialBytes: () => number,
     public failedAddresses: readonly string[],
   ) {
-    this.#socket = this.#openSocket();
+    try {
+      this.#socket = this.#openSocket();
+    } catch (error) {
+      // The address and the CA are an operator's own words.
+      throw new CallError("UNAVAILABLE", `${name}: ${error}`);
+    }
+  }
+
+  get heldBytes(): number {
+    return this.#decoder.heldBytes;
   }
 
   hasOtherTrust({ caCertificate, revokedNames = [] }: Endpoint): boolean {
@@ -142,7 +172,7 @@ class Connection {
       const frame = encodeFrame(FrameKind.request, method.id, callId, body);
       const repeatableFrame = isRepeatable ? frame : undefined;
       this.#calls.set(callId, { complete: completeCall, writeMillis: performance.now(), repeatableFrame });
-      this.#socket.write(frame);
+      this.#writeFrame(frame);
       this.#silenceDetector?.recordWrite();
     });
   }
@@ -157,6 +187,7 @@ class Connection {
     }
     this.#socket.destroy();
     this.#replacement?.destroy();
+    this.#decoder.discardFrame();
     this.#stopTimers();
     for (const call of this.#calls.values()) call.complete(new CallError("UNAVAILABLE", `${this.name}: ${reason}`));
   }
@@ -207,7 +238,7 @@ class Connection {
     if (socket === this.#replacement) this.#switchSocket(socket, "the connection was silent and has been replaced");
     this.#silenceDetector = new SilenceDetector(
       roundTripMillis,
-      () => socket.write(PING_FRAME),
+      () => this.#writeFrame(PING_FRAME),
       () => this.#openReplacement(),
     );
     if (!this.isIdle) this.#silenceDetector.recordWrite();
@@ -240,10 +271,11 @@ class Connection {
     this.#socket = socket;
     this.#replacement = undefined;
     this.#silenceDetector = undefined;
-    this.#input = Buffer.alloc(0);
+    this.#decoder.discardFrame();
+    this.#unansweredCount = 0;
     for (const call of this.#calls.values()) {
       if (call.repeatableFrame === undefined) call.complete(new CallError("UNAVAILABLE", `${this.name}: ${reason}`));
-      else socket.write(call.repeatableFrame);
+      else this.#writeFrame(call.repeatableFrame);
       call.repeatableFrame = undefined;
     }
   }
@@ -257,7 +289,12 @@ class Connection {
   #sendPing(): void {
     if (this.#pingTimer !== undefined) return;
     this.#pingTimer = setTimeout(() => this.close("a ping timed out"), PING_TIMEOUT_MILLIS).unref();
-    this.#socket.write(PING_FRAME);
+    this.#writeFrame(PING_FRAME);
+  }
+
+  #writeFrame(frame: Buffer): void {
+    this.#unansweredCount++;
+    this.#socket.write(frame);
   }
 
   #handleData(chunk: Buffer): void {
@@ -267,25 +304,19 @@ class Connection {
       this.#replacement = undefined;
       this.#replacementResumeMillis = performance.now() + REPLACEMENT_PAUSE_MILLIS;
     }
-    this.#input = Buffer.concat([this.#input, chunk]);
-    while (this.#input.length >= HEADER_BYTES) {
-      const frame = this.#input;
-      const bodyBytes = frame.readUInt32BE(8);
-      requireValid(
-        frame[0] === 1 && bodyBytes <= MAX_BODY_BYTES,
-        `frame version=${frame[0]} or length=${bodyBytes} is invalid`,
-      );
-      if (frame.length < HEADER_BYTES + bodyBytes) return;
-      this.#input = frame.subarray(HEADER_BYTES + bodyBytes);
-      this.#handleFrame(
-        frame.readUInt8(1),
-        frame.readUInt32BE(4),
-        frame.subarray(HEADER_BYTES, HEADER_BYTES + bodyBytes),
-      );
-    }
+    for (const frame of this.#decoder.decodeChunk(chunk)) this.#handleFrame(frame);
   }
 
-  #handleFrame(kind: number, callId: number, body: Buffer): void {
+  #checkFrame(kind: number, bodyBytes: number): void {
+    // One further frame may say why the server closes the connection.
+    requireValid(--this.#unansweredCount >= (kind === FrameKind.error ? -1 : 0), "a frame answers no request");
+    requireValid(
+      this.countPartialBytes() + bodyBytes <= MAX_PARTIAL_BYTES,
+      `this organization's partial responses exceed ${MAX_PARTIAL_BYTES} bytes`,
+    );
+  }
+
+  #handleFrame({ kind, callId, body }: Frame): void {
     const call = this.#calls.get(callId);
     if (call !== undefined) this.#silenceDetector?.recordLatency(performance.now() - call.writeMillis);
     if (kind === FrameKind.response) {

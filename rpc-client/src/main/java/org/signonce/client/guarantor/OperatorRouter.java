@@ -2,6 +2,7 @@ package org.signonce.client.guarantor;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
@@ -118,11 +119,17 @@ final class OperatorRouter {
     }
 
     private void updateKnownEndpoints() {
+        List<Endpoint> previousEndpoints = knownEndpoints;
         knownEndpoints = Stream.concat(seedEndpoints.stream(), tableEndpoints.stream())
                 .distinct()
                 .toList();
         refreshIndex %= knownEndpoints.size();
         featureLevels.retainNodes(knownEndpoints);
+        // Otherwise each new table could leave another socket open.
+        Set<Endpoint> retained = Set.copyOf(knownEndpoints);
+        previousEndpoints.stream()
+                .filter(endpoint -> !retained.contains(endpoint))
+                .forEach(environment.getNetwork()::closeIdleConnection);
     }
 
     /** Asks the next node in turn for its table, at a bounded rate. */

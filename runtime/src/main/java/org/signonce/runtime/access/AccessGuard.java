@@ -3,6 +3,7 @@ package org.signonce.runtime.access;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.access.AccessRule;
@@ -20,7 +21,7 @@ import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.runtime.rpc.Responder;
 
-/** Enforces {@link AccessTable} for one node. Only {@link #tryAdmit} may be called outside the event loop. */
+/** Enforces {@link AccessTable} for one node. Only {@link #tryAdmit} and {@link #hasTimeShare} may be called outside the event loop. */
 public final class AccessGuard {
     private static final Domain CHALLENGE_DOMAIN = new Domain("access/challenge");
     private static final long CHALLENGE_EPOCH_MILLIS = 30_000;
@@ -73,6 +74,18 @@ public final class AccessGuard {
         return !caller.isAnonymous()
                 || rule.kind() == AccessRule.Kind.TERMINAL
                 || limiter.tryAcquire(caller.addressPrefix(), environment.getMonotonicNanos());
+    }
+
+    /** Returns whether {@code caller} has a certificate of an organization that forwards no payments here, such as another operator. */
+    public boolean hasTimeShare(Caller caller) {
+        return !caller.isAnonymous()
+                && !organization.equals(caller.organization())
+                && Stream.of(
+                                directory.listLedgerNodes().stream(),
+                                directory.gatewayGroups().stream().flatMap(group -> group.members().stream()),
+                                directory.watchtowerGroups().stream().flatMap(group -> group.members().stream()))
+                        .flatMap(nodes -> nodes)
+                        .noneMatch(node -> node.organization().equals(caller.organization()));
     }
 
     public Hash createChallenge(Caller caller) {

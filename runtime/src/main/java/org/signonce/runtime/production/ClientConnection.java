@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.NetworkId;
@@ -42,6 +43,7 @@ final class ClientConnection {
     private final NetworkId networkId;
     private final TlsContexts tlsContexts;
     private final SilenceDetector.InputClock inputClock;
+    private final Function<Runnable, RequestBudget.Account> accountFactory;
     private final Consumer<ClientConnection> onClosed;
     private final IntObjectMap<Call> calls = new IntObjectHashMap<>();
     private final SequencedSet<Call> queuedCalls = new LinkedHashSet<>();
@@ -86,12 +88,14 @@ final class ClientConnection {
             NetworkId networkId,
             TlsContexts tlsContexts,
             SilenceDetector.InputClock inputClock,
+            Function<Runnable, RequestBudget.Account> accountFactory,
             Consumer<ClientConnection> onClosed) {
         this.eventLoop = eventLoop;
         this.endpoint = endpoint;
         this.networkId = networkId;
         this.tlsContexts = tlsContexts;
         this.inputClock = inputClock;
+        this.accountFactory = accountFactory;
         this.onClosed = onClosed;
     }
 
@@ -168,7 +172,7 @@ final class ClientConnection {
             }
             call.writeNanos = System.nanoTime();
             link.silenceDetector().recordWrite(call.writeNanos);
-            link.socket().writeFrame(FrameHeader.REQUEST, call.methodId, call.id, body);
+            link.socket().writeRequest(call.methodId, call.id, body);
         }
     }
 
@@ -244,7 +248,7 @@ final class ClientConnection {
         }
         inputCount++;
         link = new Link(socket, new SilenceDetector(eventLoop, socket, inputClock, this::replaceSilentSocket));
-        socket.setConnection(this);
+        socket.setConnection(this, accountFactory);
         writeQueuedRequests();
     }
 

@@ -15,6 +15,7 @@ final class ClientQuotas {
     private final RequestBudget anonymousBudget;
     private final RequestBudget authenticatedBudget;
     private final Map<@Nullable String, EvictionOrder<RequestBudget.Account>> accountsByOrganization = new HashMap<>();
+    private final Map<Object, TimeShare> timeShares = new HashMap<>();
 
     ClientQuotas(@Nullable String ownOrganization, long budgetBytes) {
         this.ownOrganization = ownOrganization;
@@ -33,10 +34,16 @@ final class ClientQuotas {
             accounts.evictConnection().evict();
         }
         RequestBudget.Account account = caller.isAnonymous()
-                ? anonymousBudget.openAccount(false, onEvicted)
-                : authenticatedBudget.openAccount(Objects.equals(ownOrganization, caller.organization()), onEvicted);
+                ? anonymousBudget.openAccount(caller.getPartyKey(), false, onEvicted)
+                : authenticatedBudget.openAccount(
+                        caller.getPartyKey(), Objects.equals(ownOrganization, caller.organization()), onEvicted);
         accounts.addConnection(account, caller.addressPrefix(), account::getLastInputNanos);
         return account;
+    }
+
+    /** Requires that {@code caller} has a certificate. The share outlasts the connections of its organization. */
+    synchronized TimeShare getTimeShare(Caller caller) {
+        return timeShares.computeIfAbsent(caller.getPartyKey(), _ -> new TimeShare(System.nanoTime()));
     }
 
     synchronized void closeAccount(Caller caller, RequestBudget.Account account) {

@@ -30,6 +30,7 @@ public final class EnvironmentBuilder {
     int peerThreadCount;
     boolean pacesEventLoop;
     int maxInboundConnections = InboundConnections.computeMaxCount();
+    long connectionBudgetBytes = RequestBudget.computeSharedBytes();
     boolean exitsOnHalt;
     Function<String, List<InetAddress>> hostLookup = HostResolver::lookUpAddresses;
     private @Nullable Path dataDirectory;

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.rpc.Caller;
 
 /**
  * One thread with its tasks, timers and sockets. A state machine runs on one.
@@ -34,7 +35,8 @@ final class EventLoop {
     private final SingleThreadEventExecutor executor;
     private final Consumer<Throwable> onUncaughtException;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-    private final Queue<Runnable> newRequests = new ConcurrentLinkedQueue<>();
+    private final RequestQueue anonymousRequests = new RequestQueue();
+    private final RequestQueue authenticatedRequests = new RequestQueue();
     private final Queue<Runnable> backgroundSlices = new ArrayDeque<>();
     private final AtomicBoolean isDrainQueued = new AtomicBoolean();
     private final long originNanos = System.nanoTime();
@@ -54,12 +56,18 @@ final class EventLoop {
     }
 
     void execute(Runnable task) {
-        queueTask(tasks, task);
+        if (!isStopped) {
+            tasks.add(task);
+            requestDrain();
+        }
     }
 
     /** Queues a new request apart from the work in progress, so that in an overload it waits once, before its admission. */
-    void executeRequest(Runnable task) {
-        queueTask(newRequests, task);
+    void executeRequest(Caller caller, Runnable task) {
+        if (!isStopped) {
+            (caller.isAnonymous() ? anonymousRequests : authenticatedRequests).addRequest(caller.getPartyKey(), task);
+            requestDrain();
+        }
     }
 
     /** See {@link org.signonce.runtime.Environment#executeInBackground}. */
@@ -94,11 +102,7 @@ final class EventLoop {
         }
     }
 
-    private void queueTask(Queue<Runnable> queue, Runnable task) {
-        if (isStopped) {
-            return;
-        }
-        queue.add(task);
+    private void requestDrain() {
         if (!isDrainQueued.get() && !PacedIoHandler.tryDeferWakeUp(this)) {
             wakeUp();
         }
@@ -112,7 +116,8 @@ final class EventLoop {
             } catch (RejectedExecutionException _) {
                 // The loop has stopped.
                 tasks.clear();
-                newRequests.clear();
+                anonymousRequests.clear();
+                authenticatedRequests.clear();
             }
         }
     }
@@ -163,8 +168,9 @@ final class EventLoop {
         long startNanos = System.nanoTime();
 
         while (hasTasks()) {
-            runNextTask(tasks);
-            runNextTask(newRequests);
+            runOptionalTask(tasks.poll());
+            runOptionalTask(authenticatedRequests.pollRequest());
+            runOptionalTask(anonymousRequests.pollRequest());
             if (System.nanoTime() - startNanos > TIME_SLICE_NANOS && hasTasks()) {
                 runAfterNextPoll(this::drainTasks);
                 return;
@@ -184,11 +190,10 @@ final class EventLoop {
     }
 
     private boolean hasTasks() {
-        return !tasks.isEmpty() || !newRequests.isEmpty();
+        return !tasks.isEmpty() || !authenticatedRequests.isEmpty() || !anonymousRequests.isEmpty();
     }
 
-    private void runNextTask(Queue<Runnable> queue) {
-        Runnable task = queue.poll();
+    private void runOptionalTask(@Nullable Runnable task) {
         if (task != null) {
             runTask(task);
         }

@@ -25,6 +25,8 @@ record FrameHeader(int version, int kind, int methodId, int callId, long bodyByt
             new Codec<>(FrameHeader::writeError, FrameHeader::readError);
 
     private static final int MAX_ERROR_MESSAGE_CHARS = 1024;
+    /** The code, the length and the message. */
+    static final int MAX_ERROR_BODY_BYTES = 1 + 2 + 4 * MAX_ERROR_MESSAGE_CHARS;
 
     static FrameHeader readFrom(ByteBuf buffer) {
         return new FrameHeader(

@@ -28,6 +28,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter implements 
     final Channel channel;
     final FrameDecoder decoder = new FrameDecoder(this);
     private boolean isFlushQueued;
+    private int unsentFrameCount;
 
     FramedConnection(EventLoop eventLoop, Channel channel) {
         this.eventLoop = eventLoop;
@@ -42,8 +43,8 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter implements 
 
     abstract void handleWritabilityChange();
 
-    /** Called for each buffer of input, after it is decoded. */
-    abstract void handleInput();
+    /** Called for each buffer of input, which it must pass to {@link #decoder}. */
+    abstract void handleInput(ByteBuf input);
 
     final void initializeChannel(SslContext tlsContext) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
@@ -56,14 +57,27 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter implements 
         channel.pipeline().addLast(tlsHandler, this);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failure through exceptionCaught.
-    final void writeFrame(int kind, int methodId, int callId, byte[] body) {
+    static long getFrameCost(byte[] body) {
+        return (long) body.length + RequestBudget.REQUEST_OVERHEAD_BYTES;
+    }
+
+    /** The caller has charged {@link #getFrameCost} to {@code account}, which gets it back when the kernel has the frame. */
+    final void writeFrame(RequestBudget.Account account, int kind, int methodId, int callId, byte[] body) {
+        long cost = getFrameCost(body);
         if (eventLoop.isStopped() || !channel.isActive()) {
+            account.charge(-cost);
             return;
         }
         FrameHeader header = new FrameHeader(FrameHeader.VERSION, kind, methodId, callId, body.length);
         ByteBuf frame = header.writeTo(channel.alloc().directBuffer(FrameHeader.BYTES + body.length));
-        channel.write(frame.writeBytes(body), channel.voidPromise());
+        unsentFrameCount++;
+        channel.write(frame.writeBytes(body)).addListener(result -> {
+            unsentFrameCount--;
+            account.charge(-cost);
+            if (!result.isSuccess()) {
+                closeConnection(result.cause().toString());
+            }
+        });
         if (!isFlushQueued) {
             isFlushQueued = true;
             channel.eventLoop().execute(() -> {
@@ -79,12 +93,23 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter implements 
         channel.close();
     }
 
+    /** Frees the input, and closes the socket if that is the only way to free the output. Returns whether it has done so. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on when or whether the socket closes cleanly.
+    final boolean freeBuffers() {
+        decoder.discardInput();
+        if (unsentFrameCount == 0 || !channel.isActive()) {
+            return false;
+        }
+        // This skips the TLS closure alert, which would wait behind the frames.
+        channel.pipeline().context(SslHandler.class).close();
+        return true;
+    }
+
     @Override
     public final void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
         try {
-            decoder.decode(input);
-            handleInput();
+            handleInput(input);
         } finally {
             input.release();
         }

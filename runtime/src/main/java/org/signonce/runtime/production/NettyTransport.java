@@ -26,10 +26,17 @@ final class NettyTransport implements Transport {
     private final EventLoop eventLoop;
     private final TlsContexts tlsContexts;
     private final NetworkId networkId;
+    private final ServerQuotas quotas;
     private final SilenceDetector.InputClock inputClock = new SilenceDetector.InputClock();
     private final Map<String, Map<Endpoint, ClientConnection>> connectionsByOrganization = new HashMap<>();
 
-    NettyTransport(HostResolver resolver, EventLoop eventLoop, TlsContexts tlsContexts, NetworkId networkId) {
+    NettyTransport(
+            HostResolver resolver,
+            EventLoop eventLoop,
+            TlsContexts tlsContexts,
+            NetworkId networkId,
+            ServerQuotas quotas) {
+        this.quotas = quotas;
         this.resolver = resolver;
         this.eventLoop = eventLoop;
         this.tlsContexts = tlsContexts;
@@ -100,7 +107,13 @@ final class NettyTransport implements Transport {
 
     private ClientConnection openConnection(Endpoint endpoint) {
         ClientConnection connection = new ClientConnection(
-                eventLoop, endpoint, networkId, tlsContexts, inputClock, closed -> removeConnection(endpoint, closed));
+                eventLoop,
+                endpoint,
+                networkId,
+                tlsContexts,
+                inputClock,
+                onEvicted -> quotas.openAccount(endpoint.organization(), onEvicted),
+                closed -> removeConnection(endpoint, closed));
         resolver.resolveHost(endpoint, connection::connect);
         return connection;
     }

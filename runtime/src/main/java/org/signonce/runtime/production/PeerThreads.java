@@ -27,6 +27,7 @@ final class PeerThreads implements CallSender {
 
     private final EventLoop eventLoop;
     private final TlsContexts tlsContexts;
+    private final ServerQuotas quotas;
     private final List<PeerThread> threads = new ArrayList<>();
     private final Map<String, PeerThread> threadsByOrganization = new HashMap<>();
 
@@ -41,9 +42,11 @@ final class PeerThreads implements CallSender {
             EventLoop eventLoop,
             HostResolver eventLoopResolver,
             TlsContexts tlsContexts,
+            ServerQuotas quotas,
             Consumer<Throwable> onUncaughtException) {
         this.eventLoop = eventLoop;
         this.tlsContexts = tlsContexts;
+        this.quotas = quotas;
         for (int index = 0; index < builder.peerThreadCount; index++) {
             var loop = new EventLoop(
                     builder.name + "-peer", PacedIoHandler.createPeerFactory(eventLoop), onUncaughtException);
@@ -58,7 +61,7 @@ final class PeerThreads implements CallSender {
     }
 
     private PeerThread addSender(EnvironmentBuilder builder, EventLoop loop, HostResolver resolver) {
-        var transport = new NettyTransport(resolver, loop, tlsContexts, builder.networkId);
+        var transport = new NettyTransport(resolver, loop, tlsContexts, builder.networkId, quotas);
         senders.add(new PeerThread(loop, transport, new RpcCallSender(loop::schedule, builder.networkId, transport)));
         return senders.getLast();
     }

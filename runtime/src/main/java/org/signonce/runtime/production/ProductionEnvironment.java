@@ -70,6 +70,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     private final LocalIdentity localIdentity;
     private final RpcNetwork network;
     private final RpcServer server;
+    private final ServerQuotas serverQuotas;
     private final Metrics metrics = new Metrics();
     private final RandomGenerator random = new BufferedRandom();
     private final AtomicBoolean isTerminating = new AtomicBoolean();
@@ -92,9 +93,11 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
                 builder.pacesEventLoop ? PacedIoHandler.createClientFactory() : NettyChannels.createIoHandlerFactory(),
                 onUncaughtException);
         this.resolver = new HostResolver(eventLoop, builder.hostLookup);
+        String organization = builder.identity == null ? null : builder.identity.getOrganization();
+        this.serverQuotas = new ServerQuotas(organization, builder.connectionBudgetBytes);
         this.peerThreads = builder.peerThreadCount == 0
                 ? null
-                : new PeerThreads(builder, eventLoop, resolver, tlsContexts, onUncaughtException);
+                : new PeerThreads(builder, eventLoop, resolver, tlsContexts, serverQuotas, onUncaughtException);
         this.ioThreads = builder.ioThreadCount == 0
                 ? eventLoop.getGroup()
                 : new MultiThreadIoEventLoopGroup(
@@ -110,16 +113,21 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
                 new ForkJoinPool(builder.workerCount, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
         this.diskThreads = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name(name + "-disk-", 0).daemon().factory());
-        String organization = builder.identity == null ? null : builder.identity.getOrganization();
         if (peerThreads == null) {
-            var transport = new NettyTransport(resolver, eventLoop, tlsContexts, networkId);
+            var transport = new NettyTransport(resolver, eventLoop, tlsContexts, networkId, serverQuotas);
             this.network = new RpcNetwork(this, networkId, organization, transport);
             this.localIdentity = new LocalIdentity(tlsContexts, transport::replaceAllConnections);
         } else {
             this.network = new RpcNetwork(this, networkId, organization, peerThreads);
             this.localIdentity = new LocalIdentity(tlsContexts, peerThreads::replaceAllConnections);
         }
-        this.server = new RpcServer(eventLoop, inboundConnections, peerThreads, tlsContexts, network, organization);
+        this.server = new RpcServer(
+                eventLoop,
+                inboundConnections,
+                peerThreads,
+                tlsContexts,
+                network,
+                new ClientQuotas(organization, builder.connectionBudgetBytes));
         metrics.registerGauge("signonce_rpc_connections", "Open incoming connections.", server::getConnectionCount);
     }
 
@@ -288,7 +296,7 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
 
     /** Returns a network that shares no connection with any other of this environment. Use it on the event loop. */
     public ClientNetwork createClientNetwork() {
-        var transport = new NettyTransport(resolver, eventLoop, tlsContexts, networkId);
+        var transport = new NettyTransport(resolver, eventLoop, tlsContexts, networkId, serverQuotas);
         return new ClientNetwork(transport, new RpcNetwork(this, networkId, null, transport));
     }
 

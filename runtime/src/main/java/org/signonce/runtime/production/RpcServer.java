@@ -7,12 +7,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.signonce.runtime.access.AccessGuard;
 import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.transport.RpcNetwork;
 
 /** Accepts connections and holds the state that they share. Thread-safe. */
 final class RpcServer {
-    private static final long MAX_BUDGET_BYTES = 256 << 20;
 
     private final EventLoop eventLoop;
     private final InboundConnections connections;
@@ -29,14 +29,13 @@ final class RpcServer {
             @Nullable PeerThreads peerThreads,
             TlsContexts tlsContexts,
             RpcNetwork network,
-            @Nullable String organization) {
+            ClientQuotas quotas) {
         this.eventLoop = eventLoop;
         this.connections = connections;
         this.peerThreads = peerThreads;
         this.tlsContexts = tlsContexts;
         this.network = network;
-        this.quotas = new ClientQuotas(
-                organization, Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));
+        this.quotas = quotas;
     }
 
     ChannelFuture bind(InetSocketAddress address) throws SSLException {
@@ -56,6 +55,13 @@ final class RpcServer {
                 : certificate.createCaller(connectionId, NettyChannels.getAddressPrefix(channel));
         connections.markIdentified(channel, /* isEvictable= */ caller.isAnonymous());
         return caller;
+    }
+
+    /** Returns null for an anonymous caller, and for one whose honest load can fill this node. */
+    @Nullable
+    TimeShare findTimeShare(Caller caller) {
+        AccessGuard guard = network.findGuard();
+        return guard != null && guard.hasTimeShare(caller) ? quotas.getTimeShare(caller) : null;
     }
 
     /** Takes the connection of another node off the paced threads, where its requests would wait behind those of terminals. */

@@ -17,6 +17,11 @@ public record Caller(
         this(organization, name, connectionId, connectionId);
     }
 
+    /** Returns a key that is equal for the connections of one organization, or of one address without a certificate. */
+    public Object getPartyKey() {
+        return organization == null ? Long.valueOf(addressPrefix) : organization;
+    }
+
     public boolean isAnonymous() {
         return organization == null;
     }

@@ -15,22 +15,22 @@ class RequestBudgetTest {
 
     @Test
     void shouldLeaveAnEqualShareAfterOneConnectionUsedTheBudget() {
-        assertThat(reserveAll(budget.openAccount(false, () -> {}))).isEqualTo(10);
-        assertThat(reserveAll(budget.openAccount(false, () -> {}))).isEqualTo(5);
+        assertThat(reserveAll(budget.openAccount("beta", false, () -> {}))).isEqualTo(10);
+        assertThat(reserveAll(budget.openAccount("beta", false, () -> {}))).isEqualTo(5);
     }
 
     @Test
     void shouldReturnTheReservationsOfAClosedConnectionOnce() {
-        RequestBudget.Account account = budget.openAccount(false, () -> {});
+        RequestBudget.Account account = budget.openAccount("beta", false, () -> {});
         reserveAll(account);
         account.close();
-        account.free(0);
-        assertThat(reserveAll(budget.openAccount(false, () -> {}))).isEqualTo(10);
+        account.free(0, 0);
+        assertThat(reserveAll(budget.openAccount("beta", false, () -> {}))).isEqualTo(10);
     }
 
     @Test
     void shouldApplyOnlyTheConnectionLimitToATrustedConnection() {
-        assertThat(reserveAll(budget.openAccount(true, () -> {})))
+        assertThat(reserveAll(budget.openAccount("beta", true, () -> {})))
                 .isEqualTo(RequestBudget.MAX_CONNECTION_BYTES / RequestBudget.REQUEST_OVERHEAD_BYTES);
     }
 
@@ -88,7 +88,7 @@ class RequestBudgetTest {
 
         for (int count = 0; count < 4_000; count++) {
             long bodyBytes = sharedBytes / openCount.incrementAndGet() - RequestBudget.REQUEST_OVERHEAD_BYTES;
-            RequestBudget.Account account = largeBudget.openAccount(false, () -> {
+            RequestBudget.Account account = largeBudget.openAccount("beta", false, () -> {
                 heldBytes.addAndGet(-bodyBytes);
                 openCount.decrementAndGet();
             });
@@ -96,6 +96,26 @@ class RequestBudgetTest {
             assertThat(account.tryReserve(bodyBytes)).isTrue();
             assertThat(heldBytes.addAndGet(bodyBytes)).isLessThanOrEqualTo(2 * sharedBytes);
         }
+    }
+
+    @Test
+    void shouldGiveAnOrganizationOneShareForAllItsConnections() {
+        IntStream.range(0, 100).forEach(_ -> reserveAll(budget.openAccount("beta", false, () -> {})));
+
+        assertThat(reserveAll(budget.openAccount("gamma", false, () -> {}))).isEqualTo(5);
+    }
+
+    @Test
+    void shouldEvictFromThePartyThatHoldsTheMost() {
+        List<String> evictedParties = new ArrayList<>();
+        budget.openAccount("gamma", false, () -> evictedParties.add("gamma"))
+                .charge(6L * RequestBudget.REQUEST_OVERHEAD_BYTES);
+        for (int count = 0; count < 20; count++) {
+            budget.openAccount("beta", false, () -> evictedParties.add("beta"))
+                    .charge(RequestBudget.REQUEST_OVERHEAD_BYTES);
+        }
+
+        assertThat(evictedParties).hasSize(6).containsOnly("beta");
     }
 
     private static int reserveAll(RequestBudget.Account account) {

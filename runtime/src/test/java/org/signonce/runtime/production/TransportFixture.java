@@ -37,6 +37,7 @@ final class TransportFixture implements AutoCloseable {
     final List<Responder<byte[]>> heldResponders = new ArrayList<>();
     private final List<ProductionEnvironment> environments = new ArrayList<>();
     private final int ioThreadCount;
+    private final long connectionBudgetBytes;
     ProductionEnvironment server;
     Endpoint endpoint;
 
@@ -46,6 +47,11 @@ final class TransportFixture implements AutoCloseable {
 
     /** Every environment gets {@code ioThreadCount} I/O threads, and as many peer threads if that is more than one. */
     TransportFixture(int ioThreadCount) {
+        this(ioThreadCount, RequestBudget.computeSharedBytes());
+    }
+
+    TransportFixture(int ioThreadCount, long connectionBudgetBytes) {
+        this.connectionBudgetBytes = connectionBudgetBytes;
         this.ioThreadCount = ioThreadCount;
         startServer(ALPHA.issue("server"), 0);
     }
@@ -77,6 +83,7 @@ final class TransportFixture implements AutoCloseable {
                 .serveOwnOrganizationOnEventLoop()
                 .trustOrganization("alpha", ALPHA.getCertificatePem())
                 .trustOrganization("beta", BETA.getCertificatePem());
+        builder.connectionBudgetBytes = connectionBudgetBytes;
         environments.add((identity == null ? builder : builder.setIdentity(identity)).build());
         return environments.getLast();
     }

@@ -1,0 +1,13 @@
+/** A self-signed identity for the mock servers on loopback. It is valid for 100 years. */
+export const CERTIFICATE = `-----BEGIN CERTIFICATE-----
+MIIBNDCB56ADAgECAhQiE7zo6YZ4T2oMoJkmDIHgnkb3gzAFBgMrZXAwDzENMAsG
+A1UEAwwEdGVzdDAgFw0yNzAxMTAwMjMwMzJaGA8yMTI2MTIxNzAyMzAzMlowDzEN
+MAsGA1UEAwwEdGVzdDAqMAUGAytlcAMhAPbJVGkFjCaZFGnyYKuHwvkp/ff/JXvo
+mTaZYngeW0T+o1MwUTAdBgNVHQ4EFgQUxvFLxQ8wkc7gfczWQa4HAhrgoi8wHwYD
+VR0jBBgwFoAUxvFLxQ8wkc7gfczWQa4HAhrgoi8wDwYDVR0TAQH/BAUwAwEB/zAF
+BgMrZXADQQBFeW6zbuaq175jwgJlWOjH7mu+IHBNdC9tQBncsWk9MKi1JA62MM6P
+BjbSZmPvyeXlGfOuzYBBdoC8g1jcGmIE
+-----END CERTIFICATE-----`;
+export const PRIVATE_KEY = `-----BEGIN PRIVATE KEY-----
+MC4CAQAwBQYDK2VwBCIEIIaO7q5sSVEfQPaNvgtyTtO6pQaaRTT3XYX1E1jU3L6F
+-----END PRIVATE KEY-----`;
