@@ -8,7 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.signonce.checker.wire.Bytes32;
 
-/** Replays one account. It is never overdrawn, its reserved money pays only funded refunds, and it pays its debts. */
+/** Replays one account. It is never overdrawn, its reserved money pays only funded refunds, and it pays its debts unless it is frozen. */
 final class AccountReplay {
     enum Kind {
         CREDIT,
@@ -70,7 +70,9 @@ final class AccountReplay {
         }
         freeReserves(lastHeight);
         checkFundedRefundsPaid(lastHeight);
-        if (dueDebt > 0 && balance - lastBatchCredit > unavailableAmount) {
+        if (dueDebt > 0
+                && balance - lastBatchCredit > unavailableAmount
+                && !context.owners().mayBeFrozen(account, lastHeight)) {
             addViolation(Check.REFUND_MISMATCH, lastHeight, "owes refunds of " + dueDebt);
         }
         if (context.owners().isSwept(account, lastHeight) && balance - lastBatchCredit > unavailableAmount) {
@@ -112,6 +114,9 @@ final class AccountReplay {
                 changeFundedAmount(movement.spendId(), -fundedAmount);
                 dueDebt -= amount - fundedAmount;
                 balance -= amount;
+                if (amount > fundedAmount && context.owners().isFrozen(account, height)) {
+                    addViolation(Check.FROZEN_MONEY_MOVED, height, "paid a debt while it was frozen");
+                }
             }
             case REFUND_DEBT -> {
                 dueDebt += height < lastHeight ? amount : 0;

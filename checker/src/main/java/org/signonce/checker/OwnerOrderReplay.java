@@ -74,6 +74,14 @@ final class OwnerOrderReplay {
                 .anyMatch(restriction -> restriction.isFreeze && restriction.isCertainIn(height));
     }
 
+    /** Returns whether a partition can still have taken the owner for frozen during batch {@code height}. */
+    boolean mayBeFrozen(Bytes32 owner, long height) {
+        return listRestrictions(owner).stream()
+                .anyMatch(restriction -> restriction.isFreeze
+                        && restriction.startHeight <= height
+                        && height - EFFECT_BATCHES < restriction.endHeight);
+    }
+
     /** Returns whether the end of batch {@code height} must have moved all of the owner's available balance. */
     boolean isSwept(Bytes32 owner, long height) {
         // A late refund may hold a part of the balance for two further batches.

@@ -126,6 +126,24 @@ class HistoryCheckerOwnerTest extends HistoryMutation {
         expectViolations(Check.RESERVE_MOVED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true, FROZEN_MONEY_MOVED", "true, false,", "false, true,", "false, false, REFUND_MISMATCH"})
+    void reportsADebtThatAFrozenAccountPaysOrAnUnfrozenOneKeeps(boolean isFrozen, boolean isPaid, Check expected)
+            throws Exception {
+        setFrozen(complianceKey, history.merchant, true);
+        setFrozen(complianceKey, history.merchant, isFrozen);
+        history.sealUntilOpen(5);
+        history.writer.recordRefund(paid.bytes(), false);
+        history.reverseSettledSpend(paid);
+        history.sealUntilOpen(6);
+        if (isPaid) {
+            history.payRefund(paid);
+        }
+        history.sealUntilOpen(7);
+
+        expectViolationIf(expected != null, expected);
+    }
+
     @Test
     void reportsARecoveryThatPrecedesADebt() throws Exception {
         history.writer.recordRefund(paid.bytes(), false);

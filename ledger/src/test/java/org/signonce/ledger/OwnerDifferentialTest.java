@@ -80,6 +80,9 @@ class OwnerDifferentialTest {
                 new TestNetwork(seed), seed, 3, 1 + (int) seed / 4, SimulatedLedger.createConfig(WINDOW_BATCHES, 0));
         authorityKeys = List.of(ledger.keys.createKey(), ledger.keys.createKey());
         reversalKey = ledger.keys.createKey();
+        ledger.apply(
+                new Operation.RegisterAcquirer(ledger.keys.createKey().getPublicKey(), reversalKey.getPublicKey()),
+                ledger.keys.issuerKey);
         for (int step = 0; step < STEP_COUNT; step++) {
             while (model.owners.stream().filter(owner -> owner.newOwner == null).count() < 3) {
                 addOwner();
@@ -272,7 +275,7 @@ class OwnerDifferentialTest {
         }
     }
 
-    /** The acquirer may always reverse, and the payee only while it is unrestricted. */
+    /** A registered acquirer may always reverse, and the payee only while it is unrestricted. */
     private void reverseOldSale() {
         if (!oldSales.isEmpty()) {
             Sale sale = oldSales.removeFirst();
@@ -353,9 +356,7 @@ class OwnerDifferentialTest {
         Decision decision = ledger.submit(signed);
         assertThat(decision.outcome()).as("%s", operation).isEqualTo(expected);
         seenOutcomes.add(expected);
-        if (expected.isRefusal() || !(operation instanceof Operation.SetRecoveryKey)) {
-            finalDecisions.put(signed, decision);
-        }
+        finalDecisions.put(signed, decision);
         if (random.nextInt(8) == 0) {
             ledger.restartAll();
         }

@@ -159,7 +159,7 @@ final class OwnerModel {
             owner.available += owner.returns;
             owner.returns = 0;
         }
-        if (owner.available == 0 || (owner.debts.isEmpty() && !isSwept)) {
+        if (owner.available == 0 || owner.isFrozen || (owner.debts.isEmpty() && !isSwept)) {
             return false;
         }
         Debt debt = owner.debts.isEmpty() ? new Debt(owner.newOwner, owner.available) : owner.debts.removeFirst();

@@ -80,19 +80,29 @@ public record OwnerOrders(LedgerClient ledger, SigningKey signerKey) {
                         callback -> ledger.getOwnerStatus(LedgerRouting.COORDINATOR_PARTITION, owner, callback))
                 .thenCompose(first -> Futures.collect(
                                 IntStream.range(1, ledger.getRouting().getPartitionCount())
-                                        .mapToObj(partition -> fetchShare(partition, owner))
+                                        .mapToObj(partition -> fetchShare(partition, first))
                                         .toList())
                         .thenApply(shares ->
                                 shares.stream().flatMap(Optional::stream).reduce(first, OwnerStatus::addPartition)));
     }
 
-    /** A partition other than 0 knows a recovery key only once it has ordered a recovery, and hides the status from it until then. */
-    private CompletableFuture<Optional<OwnerStatus>> fetchShare(int partition, PublicKey owner) {
-        return Futures.<CallResult<OwnerStatus>>capture(callback -> ledger.getOwnerStatus(partition, owner, callback))
-                .thenApply(result -> result instanceof CallResult.Failure<OwnerStatus> failure
-                                && failure.code() == ErrorCode.NOT_FOUND
-                        ? Optional.empty()
-                        : Optional.of(result.getOrThrow()));
+    /** A partition other than 0 shows a recovery key only the status of a restricted owner. Any other status has no amounts. */
+    private CompletableFuture<Optional<OwnerStatus>> fetchShare(int partition, OwnerStatus first) {
+        return Futures.<CallResult<OwnerStatus>>capture(
+                        callback -> ledger.getOwnerStatus(partition, first.owner(), callback))
+                .thenApply(result -> {
+                    if (!(result instanceof CallResult.Failure<OwnerStatus> failure)
+                            || failure.code() != ErrorCode.NOT_FOUND) {
+                        return Optional.of(result.getOrThrow());
+                    }
+                    if (first.restriction().isRestricted()) {
+                        throw new CallFailedException(
+                                ErrorCode.UNAVAILABLE,
+                                "ledger partition %d does not show the locks of owner=%s yet; retry after the next batch"
+                                        .formatted(partition, first.owner()));
+                    }
+                    return Optional.empty();
+                });
     }
 
     private CompletableFuture<Optional<ProvenLock>> findSignerLock() {

@@ -31,6 +31,7 @@ import org.signonce.protocol.api.ledger.MovementQuery;
 import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.api.ledger.OwnerMethods;
+import org.signonce.protocol.api.ledger.OwnerStatus;
 import org.signonce.protocol.api.ledger.PageRequest;
 import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.Registry;
@@ -133,9 +134,7 @@ public final class QueryService {
         serve(
                 LedgerMethods.GET_EARLY_REVERSALS,
                 request -> new CallResult.Success<>(partition.getState().getEarlyReversals(request)));
-        serve(
-                OwnerMethods.GET_OWNER_STATUS,
-                owner -> new CallResult.Success<>(partition.getState().getOwnerStatus(owner)));
+        environment.getNetwork().register(OwnerMethods.GET_OWNER_STATUS, this::serveOwnerStatus);
         serve(LedgerMethods.GET_BATCH, this::getBatch);
         serve(
                 LedgerMethods.GET_LOCK,
@@ -232,6 +231,20 @@ public final class QueryService {
                 });
             }
         });
+    }
+
+    private void serveOwnerStatus(Caller caller, PublicKey owner, Responder<OwnerStatus> responder) {
+        if (partition.admit(responder)) {
+            int coordinator = LedgerRouting.COORDINATOR_PARTITION;
+            scheduleQuery(
+                    caller,
+                    (_, reply) -> loader.query(
+                            () -> new CallResult.Success<>(partition.getState().getOwnerStatus(owner)), reply),
+                    owner,
+                    partition.getSetup().partition() == coordinator
+                            ? responder
+                            : new RecoveryKeyResponder(environment, getRouting().getPrimary(coordinator), responder));
+        }
     }
 
     private <Q, R> void serve(Method<Q, R> method, Function<Q, CallResult<R>> query) {

@@ -21,7 +21,7 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
-/** The balances of one partition's accounts, and the refunds that they owe. An account in debt has no available balance. */
+/** The balances of one partition's accounts, and the refunds that they owe. An account in debt has no available balance, unless it is frozen. */
 public final class Accounts {
     private static final int KEY = 0;
     private static final int BALANCE = 4;
@@ -158,9 +158,13 @@ public final class Accounts {
     }
 
     public void addDebt(Credit.RefundRequest request) {
+        recordDebt(request);
+        payDebts(request.payer());
+    }
+
+    private void recordDebt(Credit.RefundRequest request) {
         debtsByPayer.computeIfAbsent(request.payer(), _ -> new ArrayDeque<>()).add(request);
         addToOwedAmount(request.owner(), request.amount());
-        payDebts(request.payer());
     }
 
     public LongTable getTable() {
@@ -181,14 +185,14 @@ public final class Accounts {
             balanceTotal += table.get(row, BALANCE);
         }
         rowsByKey.addAll(rowCount, _ -> true, row -> rowsByKey.computeKeyHash(table.getHash(row, KEY)));
-        SnapshotParts.readEach(reader, () -> addDebt((Credit.RefundRequest) Credit.readFrom(reader)));
+        SnapshotParts.readEach(reader, () -> recordDebt((Credit.RefundRequest) Credit.readFrom(reader)));
     }
 
-    /** Runs whenever the available balance may have grown. */
-    private void payDebts(PublicKey payer) {
+    /** Runs whenever the available balance may have grown, and at an unfreeze. A frozen balance pays no debt. */
+    public void payDebts(PublicKey payer) {
         restrictions.markFunded(payer);
         ArrayDeque<Credit.RefundRequest> debts = debtsByPayer.get(payer);
-        if (debts == null) {
+        if (debts == null || (batch.isVersion6() && restrictions.isFrozen(payer))) {
             return;
         }
         while (!debts.isEmpty() && getAvailableAmount(payer) > 0) {

@@ -46,6 +46,10 @@ public final class Restrictions {
         return frozenOwners.contains(owner) || recoveriesByOwner.containsKey(owner);
     }
 
+    public boolean isFrozen(PublicKey owner) {
+        return frozenOwners.contains(owner);
+    }
+
     public OwnerRestriction getRestriction(PublicKey owner) {
         Recovery recovery = recoveriesByOwner.get(owner);
         return new OwnerRestriction(

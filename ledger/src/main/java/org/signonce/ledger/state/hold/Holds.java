@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
-import org.signonce.ledger.state.account.Restrictions;
 import org.signonce.ledger.state.account.ReturnBalances;
 import org.signonce.ledger.state.acquirer.Acquirers;
 import org.signonce.ledger.state.batch.Entries;
@@ -13,6 +12,7 @@ import org.signonce.ledger.state.batch.OpenBatch;
 import org.signonce.ledger.state.batch.StoredMovement;
 import org.signonce.ledger.state.command.PartitionSetup;
 import org.signonce.ledger.state.command.Rules;
+import org.signonce.ledger.state.data.AccountAuthority;
 import org.signonce.ledger.state.data.PartitionData;
 import org.signonce.ledger.state.lock.LockEntry;
 import org.signonce.ledger.state.spend.SpendAnnotation;
@@ -48,7 +48,7 @@ public final class Holds {
     private final SpendRecords spends;
     private final ReturnBalances returns;
     private final Acquirers acquirers;
-    private final Restrictions restrictions;
+    private final AccountAuthority authority;
     private final HoldTable table;
     private final ByteWriter scratch = new ByteWriter();
     private long heldTotal;
@@ -62,7 +62,7 @@ public final class Holds {
         spends = data.spends();
         returns = data.returns();
         acquirers = data.acquirers();
-        restrictions = data.restrictions();
+        authority = new AccountAuthority(data);
         table = new HoldTable(setup.hashSeed());
     }
 
@@ -102,8 +102,7 @@ public final class Holds {
 
     /** Closes all open taps of {@code capture}, or none. The first tap alone tells whether the hold is still open. */
     public Decision captureHold(PublicKey signer, Capture capture) {
-        PublicKey payee = capture.getHold().payee().key();
-        if (signer.equals(payee) ? restrictions.isRestricted(payee) : !signer.equals(acquirers.findKey(payee))) {
+        if (!authority.mayActFor(signer, capture.getHold().payee().key())) {
             return batch.decide(Outcome.UNAUTHORIZED);
         }
         HoldRecord first = null;

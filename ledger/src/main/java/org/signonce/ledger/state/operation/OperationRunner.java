@@ -13,6 +13,7 @@ import org.signonce.ledger.state.batch.OpenBatch;
 import org.signonce.ledger.state.bond.Bonds;
 import org.signonce.ledger.state.command.Credit;
 import org.signonce.ledger.state.command.Rules;
+import org.signonce.ledger.state.data.AccountAuthority;
 import org.signonce.ledger.state.data.Notes;
 import org.signonce.ledger.state.data.PartitionData;
 import org.signonce.ledger.state.data.RegisteredTransfers;
@@ -60,6 +61,7 @@ public final class OperationRunner {
     private final AcquirerOperations acquirers;
     private final OwnerOperations owners;
     private final Restrictions restrictions;
+    private final AccountAuthority authority;
     private final PolicyPublisher policy;
     private final Rules rules;
     private final BatchArchive archive;
@@ -86,6 +88,7 @@ public final class OperationRunner {
         acquirers = new AcquirerOperations(data);
         owners = new OwnerOperations(data);
         restrictions = data.restrictions();
+        authority = new AccountAuthority(data);
         rules = data.rules();
         archive = data.archive();
         this.reversals = reversals;
@@ -164,7 +167,9 @@ public final class OperationRunner {
     public Decision runRefund(SignedOperation signed, Operation.Refund refund, long holdReleaseHeight) {
         Decision refusal = historyIndex.findFirst(
                 HistoryIndex.Kind.OPERATION, reversals.listRefusalKeys(refund, signed.nonce()), Decision::readFrom);
-        if (refusal != null && reversals.isCurrentKey(signed.signer(), refund.spend())) {
+        if (refusal != null
+                && authority.hasHadAuthority(
+                        signed.signer(), refund.spend().payee().key())) {
             return refusal;
         }
         Decision decision =
@@ -195,12 +200,16 @@ public final class OperationRunner {
         return decision;
     }
 
-    /** An order that only repeats one with another nonce gets that {@code earlier} decision, and stores nothing. */
+    /** An order that only repeats one with another nonce gets that {@code earlier} decision, and keeps it. */
     private Decision runUnlessRepeated(SignedOperation signed, @Nullable Decision earlier, Supplier<Outcome> action) {
-        return earlier == null
-                ? runOnce(signed, /* recordsRefusal= */ false, action)
-                : Objects.requireNonNullElse(
-                        historyIndex.find(HistoryIndex.Kind.OPERATION, signed.id(), Decision::readFrom), earlier);
+        if (earlier == null) {
+            return runOnce(signed, /* recordsRefusal= */ false, action);
+        }
+        Decision first = historyIndex.find(HistoryIndex.Kind.OPERATION, signed.id(), Decision::readFrom);
+        if (first == null && batch.isVersion6()) {
+            historyIndex.put(HistoryIndex.Kind.OPERATION, signed.id(), encodeRecord(earlier, signed.nonce()));
+        }
+        return Objects.requireNonNullElse(first, earlier);
     }
 
     /** Runs a debit of the signer's money. Its refusal is recorded, or anyone could replay it after a credit or an unfreeze. */

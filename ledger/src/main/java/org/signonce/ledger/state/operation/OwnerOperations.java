@@ -61,6 +61,7 @@ public final class OwnerOperations {
             case Operation.SetComplianceKey(PublicKey key) -> restrictions.setComplianceKey(key, height);
             case Operation.SetFrozen(PublicKey owner, boolean isFrozen) -> {
                 restrictions.setFrozen(owner, isFrozen);
+                data.accounts().payDebts(owner);
                 data.recalledLocks().recallLocks(owner);
             }
             case Operation.RecoverOwner(PublicKey owner, PublicKey newOwner) -> {

@@ -30,11 +30,9 @@ public record OwnerQueries(PartitionSetup setup, PartitionData data) {
     }
 
     private @Nullable PublicKey findRecoveryKey(PublicKey owner) {
-        if (setup.partition() == LedgerRouting.COORDINATOR_PARTITION) {
-            return new OwnerOperations(data).findRecoveryKey(owner);
-        }
-        Restrictions.Recovery recovery = data.restrictions().findRecovery(owner);
-        return recovery == null ? null : recovery.recoveryKey();
+        return setup.partition() == LedgerRouting.COORDINATOR_PARTITION
+                ? new OwnerOperations(data).findRecoveryKey(owner)
+                : null;
     }
 
     private boolean hasMoneyRecord(PublicKey owner) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.signonce.ledger.state.account.Restrictions;
 import org.signonce.ledger.state.account.ReturnBalances;
 import org.signonce.ledger.state.acquirer.Acquirers;
 import org.signonce.ledger.state.batch.BatchArchive;
@@ -15,6 +14,7 @@ import org.signonce.ledger.state.bond.Claims;
 import org.signonce.ledger.state.command.Command;
 import org.signonce.ledger.state.command.Credit;
 import org.signonce.ledger.state.command.Rules;
+import org.signonce.ledger.state.data.AccountAuthority;
 import org.signonce.ledger.state.data.PartitionData;
 import org.signonce.ledger.state.hold.HoldRecord;
 import org.signonce.ledger.state.hold.Holds;
@@ -56,7 +56,7 @@ public final class Reversals {
     private final Holds holds;
     private final HistoryIndex historyIndex;
     private final Acquirers acquirers;
-    private final Restrictions restrictions;
+    private final AccountAuthority authority;
     private final OpenBatch batch;
     private final BatchArchive archive;
     private final Rules rules;
@@ -71,7 +71,7 @@ public final class Reversals {
         returns = data.returns();
         historyIndex = data.historyIndex();
         acquirers = data.acquirers();
-        restrictions = data.restrictions();
+        authority = new AccountAuthority(data);
         batch = data.batch();
         archive = data.archive();
         rules = data.rules();
@@ -84,29 +84,34 @@ public final class Reversals {
     }
 
     public Decision reverse(PublicKey signer, Spend spend) {
-        return reverse(signer, spend, null);
+        return reverse(signer, spend, null, /* needsListing= */ false);
     }
 
     /** Like {@link #reverse(PublicKey, Spend)}. The outcome is {@code LIMIT_EXCEEDED} if the spend is voided, but its merchant's list is full. */
     public Decision reverseSigned(PublicKey signer, SignedSpend signed) {
         Spend spend = signed.spend();
         return reverse(
-                signer, spend, signer.equals(acquirers.findKey(spend.payee().key())) ? signed : null);
+                signer,
+                spend,
+                signer.equals(acquirers.findKey(spend.payee().key())) ? signed : null,
+                !signer.equals(spend.payee().key()));
     }
 
     /** @param listable the signed {@code spend}, if the {@link VoidedSpends} have to hold it while it has no certificate */
-    private Decision reverse(PublicKey signer, Spend spend, @Nullable SignedSpend listable) {
+    private Decision reverse(PublicKey signer, Spend spend, @Nullable SignedSpend listable, boolean needsListing) {
         if (batch.isVersion3() && isToOwnLock(spend) && signer.equals(spend.owner())) {
             return voidSpendToOwnLock(spend);
         }
-        boolean isCurrentKey = isCurrentKey(signer, spend);
-        long graceEndHeight = isCurrentKey || batch.isVersion3()
-                ? 0
-                : acquirers.getGraceEndHeight(spend.payee().key(), signer);
+        PublicKey payee = spend.payee().key();
+        boolean isCurrentKey = authority.mayActFor(signer, payee);
+        long graceEndHeight = isCurrentKey || batch.isVersion3() ? 0 : acquirers.getGraceEndHeight(payee, signer);
         List<LockEntry> inputLocks = new ArrayList<>();
         Outcome refusal = checkRequest(isCurrentKey || graceEndHeight > 0, spend, inputLocks);
         if (refusal != null) {
-            return batch.decide(refusal);
+            Decision first = refusal == Outcome.UNAUTHORIZED && authority.hasHadAuthority(signer, payee)
+                    ? findFirstDecision(spend, needsListing)
+                    : null;
+            return first == null ? batch.decide(refusal) : first;
         }
         SpendAnnotation annotation = spends.getAnnotation(spend, inputLocks.getFirst());
         if (annotation.reversal != null && (listable == null || annotation.reversal.outcome() != Outcome.VOIDED)) {
@@ -135,6 +140,9 @@ public final class Reversals {
             certificate = hold.toPaymentDecision();
             paidAmount = hold.capturedAmount();
         }
+        if (certificate != null && isCurrentKey && !authority.mayDebit(signer, payee)) {
+            return batch.decide(Outcome.UNAUTHORIZED);
+        }
         long refundAmount = paidAmount - annotation.orderedRefundAmount;
         if (certificate != null && refundAmount > 0 && canAdvance(spend, certificate, annotation)) {
             annotation.orderedRefundAmount += refundAmount;
@@ -158,6 +166,20 @@ public final class Reversals {
         Decision decision =
                 recordReversal(spend, annotation, paidAmount > 0 ? Outcome.REFUND_DUE : Outcome.VOIDED, refundAmount);
         return isListFull ? batch.decide(Outcome.LIMIT_EXCEEDED) : decision;
+    }
+
+    /** Returns null for a voided spend that may still need its place in the list, which only the current reversal key gets. */
+    private @Nullable Decision findFirstDecision(Spend spend, boolean needsListing) {
+        List<LockEntry> inputLocks = new ArrayList<>();
+        Decision first = spends.resolveInputs(spend, inputLocks) == null
+                ? spends.getAnnotation(spend, inputLocks.getFirst()).reversal
+                : null;
+        return first != null
+                        && first.outcome() == Outcome.VOIDED
+                        && needsListing
+                        && voidedSpends.findEntry(spend.id()) == null
+                ? null
+                : first;
     }
 
     /** A certificate may have created the lock, so it makes the spend irreversible. */
@@ -199,7 +221,8 @@ public final class Reversals {
     public Outcome refund(SignedOperation signed, Operation.Refund refund, long holdReleaseHeight) {
         Spend spend = refund.spend();
         List<LockEntry> inputLocks = new ArrayList<>();
-        Outcome refusal = checkRequest(isCurrentKey(signed.signer(), spend), spend, inputLocks);
+        Outcome refusal =
+                checkRequest(authority.mayDebit(signed.signer(), spend.payee().key()), spend, inputLocks);
         if (refusal != null) {
             // No owner has signed the spend, so the answer must not reveal a lock's amount.
             return refusal == Outcome.RANGE_OUT_OF_BOUNDS ? Outcome.NOT_SETTLED : refusal;
@@ -379,11 +402,6 @@ public final class Reversals {
 
     private static Credit.RefundRequest createRequest(Spend spend, long amount) {
         return new Credit.RefundRequest(spend.id(), spend.payee().key(), spend.owner(), amount);
-    }
-
-    public boolean isCurrentKey(PublicKey signer, Spend spend) {
-        PublicKey payee = spend.payee().key();
-        return signer.equals(payee) ? !restrictions.isRestricted(payee) : signer.equals(acquirers.findKey(payee));
     }
 
     private @Nullable Outcome checkRequest(boolean isAuthorized, Spend spend, List<LockEntry> inputLocks) {

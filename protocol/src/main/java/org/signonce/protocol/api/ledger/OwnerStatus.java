@@ -10,7 +10,7 @@ import org.signonce.protocol.crypto.PublicKey;
  * What one partition, or the whole ledger, knows of the authority over an owner's money.
  *
  * @param isKnown whether the owner has a live lock, a return balance or a recovery key, or its account has held money
- * @param recoveryKey the current one at partition 0; elsewhere the one that ordered the recovery, if any
+ * @param recoveryKey the current one. Another partition than 0 names it only for a restricted owner, and while it reaches partition 0
  * @param recalledAmount for a restricted owner, the unspent coins of its recalled locks, and otherwise 0
  * @param uncoveredAmount for a frozen owner, the unspent coins of the locks that the freeze does not cover, and otherwise 0
  */
@@ -33,6 +33,10 @@ public record OwnerStatus(
                 reader.readOptional(PublicKey::readFrom),
                 reader.readVarint(),
                 reader.readVarint());
+    }
+
+    public OwnerStatus withRecoveryKey(@Nullable PublicKey key) {
+        return new OwnerStatus(owner, restriction, isKnown, key, complianceKey, recalledAmount, uncoveredAmount);
     }
 
     /** Adds the locks and accounts of another partition to this answer of partition 0. */
