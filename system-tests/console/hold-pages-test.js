@@ -4,8 +4,10 @@ import assert from "node:assert/strict";
 import {
   createFundedWallet,
   createPhone,
+  createWallet,
   expectText,
   openPage,
+  payTill,
   requestPayment,
   runTest,
   saveScreenshot,
@@ -27,6 +29,60 @@ async function placeHold(wallet, till, amount, offerText, seconds = "86400") {
   await submitForm(wallet, "#pay");
   await submitForm(till, "#enter-payment", { payment: await wallet.locator("#payment-code:visible").inputValue() });
   await expectText(till, "#status", /^Accepted a hold of/);
+}
+
+/** A hold that is charged after another customer's payment is the last sale. @param {Page} wallet @param {Page} till */
+async function checkRefundOfChargedHold(wallet, till) {
+  await placeHold(wallet, till, "9", /This is a hold/);
+  const { page: otherWallet } = await createFundedWallet();
+  await till.selectOption("#charge select", "0");
+  await payTill(otherWallet, till, "1.23");
+  await expectText(till, "#last-amount", /^1\.23, paid/);
+  await submitForm(till, `${NEWEST_HOLD} form`, { amount: "8" });
+  await expectText(till, "#status", /^Charged 8\.00/);
+  await till.reload();
+  await expectText(till, "#status", /^Charged 8\.00/);
+  assert.match(await till.innerText("#last-amount"), /^8\.00, paid/);
+  await expectText(wallet, "#balance", /^26\.50$/);
+
+  till.once("dialog", (dialog) => (dialog.message().includes("8.00") ? dialog.accept() : dialog.dismiss()));
+  await submitForm(till, "#refund");
+  await expectText(till, "#status", /^Refunded 8\.00$/);
+  await expectText(wallet, "#balance", /^34\.50$/);
+  assert.equal(await otherWallet.innerText("#balance"), "48.77");
+}
+
+/** Clicks `selector` as the second half of a double click. @param {Page} page @param {string} selector */
+async function completeDoubleClick(page, selector) {
+  await page.hover(selector);
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+}
+
+/** The first click has finished its action before the second one lands. @param {Page} wallet @param {Page} till */
+async function checkDoubleClicks(wallet, till) {
+  const lowerHold = "#hold-list li:nth-child(2)";
+  await placeHold(wallet, till, "4", /This is a hold/);
+  await placeHold(wallet, till, "6", /This is a hold/);
+  await till.fill(`${lowerHold} input`, "2.50");
+  await till.click(`${NEWEST_HOLD} .cancel-hold`);
+  await expectText(till, NEWEST_HOLD, /Canceled/);
+  await completeDoubleClick(till, `${lowerHold} [type=submit]`);
+  assert.equal(await till.innerText("#status"), "Canceled, nothing charged");
+  await till.click(`${lowerHold} .cancel-hold`);
+  await expectText(till, lowerHold, /Canceled/);
+
+  const { page } = await createWallet();
+  let topUpCount = 0;
+  page.on("request", (request) => {
+    if (request.url().includes("top-up")) topUpCount++;
+  });
+  await submitForm(page, "#top-up");
+  await expectText(page, "#balance", /^50\.00$/);
+  await completeDoubleClick(page, "#top-up button");
+  await page.reload();
+  await expectText(page, "#balance", /^50\.00$/);
+  assert.equal(topUpCount, 1);
 }
 
 await runTest(async () => {
@@ -74,4 +130,7 @@ await runTest(async () => {
   assert.deepEqual(await wallet.locator("#history strong").allTextContents(), ["0.00", "0.00", "−3.00", "−12.50", "+50.00"]);
   await saveScreenshot(till, "till-holds-closed");
   await saveScreenshot(wallet, "wallet-holds-closed");
+
+  await checkRefundOfChargedHold(wallet, till);
+  await checkDoubleClicks(wallet, till);
 });

@@ -15,6 +15,17 @@ export const CODE_LIFETIME_MILLIS = 60_000;
 /** Carries a tap between two tabs of one browser, as NFC does between two devices. */
 export const tapChannel = new BroadcastChannel("signonce/tap");
 
+// The first click of a double click can finish its action and move another button under the pointer, so the second does nothing.
+addEventListener(
+  "click",
+  (event) => {
+    if (event.detail < 2 || !(event.target instanceof Element) || event.target.closest("button") === null) return;
+    event.preventDefault();
+    event.stopPropagation();
+  },
+  { capture: true },
+);
+
 export function sendTapMessage(message: TapMessage): void {
   tapChannel.postMessage(message);
 }

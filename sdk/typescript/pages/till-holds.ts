@@ -11,8 +11,17 @@ const STATUS_TIMEOUT_MILLIS = 3_000;
 const CAPTURE_TIMEOUT_MILLIS = 10_000;
 const REFRESH_INTERVAL_MILLIS = 5_000;
 
-/** Names a tap in the terminal's store. It has an `outcomeText` once the ledger has closed it. */
-type HoldReference = { nonce: string; amount: string; timeMillis: number; outcomeText?: string };
+/** Names a tap in the terminal's store. It has `captureMillis` once this till has sent a capture, and an `outcomeText` once the ledger has closed it. */
+type HoldReference = {
+  nonce: string;
+  amount: string;
+  timeMillis: number;
+  captureMillis?: number;
+  outcomeText?: string;
+};
+
+/** A hold that this till has charged. `amount` is the charged one, and `timeMillis` that of the capture. */
+export type ChargedHold = { nonce: string; amount: string; timeMillis: number };
 
 /** Returns `undefined` while the hold may be open. */
 function describeClosure(outcome: SettlementOutcome, heldAmount: bigint): string | undefined {
@@ -41,6 +50,7 @@ export class HoldList {
     private readonly terminal: Terminal,
     private readonly database: IDBPDatabase,
     private readonly storeName: string,
+    private readonly onCharged: (sale: ChargedHold) => Promise<void>,
   ) {}
 
   async start(): Promise<void> {
@@ -54,6 +64,11 @@ export class HoldList {
   addHold(nonce: string, amount: bigint): Promise<void> {
     this.#holds.unshift({ nonce, amount: String(amount), timeMillis: Date.now() });
     return this.#saveHolds();
+  }
+
+  /** Returns `undefined` while the hold may be open. */
+  findOutcomeText(nonce: string): string | undefined {
+    return this.#holds.find((hold) => hold.nonce === nonce)?.outcomeText;
   }
 
   /** Keeps the existing rows, and so the amount that the cashier is entering. */
@@ -106,6 +121,8 @@ export class HoldList {
     const amount = amountText === undefined ? 0n : parseAmount(amountText);
     if (amount > BigInt(hold.amount)) throw new UserError(`Enter at most ${formatAmount(BigInt(hold.amount))}.`);
     showStatus(amount === 0n ? "Canceling the hold…" : "Charging…");
+    hold.captureMillis = Date.now();
+    await this.#saveHolds();
     const outcome = await this.terminal.capture({ hold: spend, captureId: CAPTURE_ID, amount }, CAPTURE_TIMEOUT_MILLIS);
     if (outcome.kind === "refused" && isRetryable(outcome.code))
       throw new UserError(`That is not confirmed. ${NETWORK_FAILURE_TEXT} A hold is charged only once.`);
@@ -125,6 +142,8 @@ export class HoldList {
   async #recordOutcome(hold: HoldReference, outcome: SettlementOutcome | undefined): Promise<void> {
     const outcomeText = outcome && describeClosure(outcome, BigInt(hold.amount));
     if (outcomeText === undefined) return;
+    if (outcome?.kind === "captured" && hold.captureMillis !== undefined && hold.outcomeText === undefined)
+      await this.onCharged({ nonce: hold.nonce, amount: String(outcome.paidAmount), timeMillis: hold.captureMillis });
     hold.outcomeText = outcomeText;
     this.#rowsByNonce.delete(hold.nonce);
     const oldHolds = this.#holds

@@ -38,7 +38,7 @@ import {
 } from "./common.js";
 import { NETWORK_FAILURE_TEXT, UserError } from "./errors.js";
 import { holdRequest } from "./open-requests.js";
-import { HoldList } from "./till-holds.js";
+import { type ChargedHold, HoldList } from "./till-holds.js";
 import { OFFLINE_REFUSAL_TEXTS, OfflinePanel } from "./till-offline.js";
 
 const API_KEY_ITEM = "signonce/till/apiKey";
@@ -156,15 +156,15 @@ class TillPage {
     recentTaps: RecentTaps,
   ) {
     this.#recentTaps = recentTaps;
-    this.#holds = new HoldList(terminal, database, RECENT_TAPS_NAME);
+    this.#holds = new HoldList(terminal, database, RECENT_TAPS_NAME, (sale) => this.#recordChargedHold(sale));
     this.#offline = new OfflinePanel(terminal, `${database.name}/offline-limits`);
   }
 
   async start(): Promise<void> {
+    await this.#holds.start();
     await this.#showLastOutcome();
     this.#offline.start();
     await this.#followDeferredTaps();
-    await this.#holds.start();
     handleForm("#charge", (getField) =>
       this.#requestPayment(parseAmount(getField("amount")), Number(getField("hold-seconds"))),
     );
@@ -280,10 +280,22 @@ class TillPage {
     );
   }
 
+  /** A charged hold is the last sale, unless another one has been made since its capture was sent. */
+  async #recordChargedHold(sale: ChargedHold): Promise<void> {
+    const { lastRequest, lastSale } = this.#recentTaps;
+    if (lastSale !== undefined && (lastSale.nonce === sale.nonce || lastSale.timeMillis > sale.timeMillis)) return;
+    const isLastRequest =
+      !this.#isBusy && this.#invoice === undefined && (lastRequest?.timeMillis ?? 0) <= sale.timeMillis;
+    this.#saleState = "accepted";
+    await this.#saveRecentTaps(isLastRequest ? { lastRequest: sale, lastSale: sale } : { lastSale: sale });
+    this.#showSections();
+  }
+
   async #refundLastSale(): Promise<void> {
     const sale = this.#recentTaps.lastSale as TapReference;
     const amount = BigInt(sale.amount);
-    if (!confirm(`Refund ${formatAmount(amount)} to the last customer?`)) return this.#showLastOutcome();
+    const question = `Refund the sale of ${formatAmount(amount)} from ${new Date(sale.timeMillis).toLocaleString()}?`;
+    if (!confirm(question)) return this.#showLastOutcome();
     await this.#runExclusively("Refunding…", async () => {
       const tap = await this.#getTap(sale);
       if (tap === undefined) throw new UserError("Not refunded: this till no longer has that sale.");
@@ -327,7 +339,10 @@ class TillPage {
       return showStatus(`Not paid. Request the ${amount} again.`, "failure");
     if (getHoldSeconds(request) > 0) {
       await this.#holds.render();
-      return showStatus(`Accepted a hold of ${amount}`, "success");
+      const sale = this.#recentTaps.lastSale;
+      if (sale?.nonce === request.nonce && sale.refund === "confirmed")
+        return showStatus(`Refunded ${amount}`, "success");
+      return showStatus(this.#holds.findOutcomeText(request.nonce) ?? `Accepted a hold of ${amount}`, "success");
     }
     // This follows from the last request, so it needs no write that could fail.
     if (this.#recentTaps.lastSale?.nonce !== request.nonce) this.#recentTaps.lastSale = request;
