@@ -146,6 +146,24 @@ public final class NodeLayout {
                 endpoint.port());
     }
 
+    /** Describes a running gateway that {@code deployment} lacks. The members of a group must be recorded in their order. */
+    public static NodeSpec describeExistingGateway(Deployment deployment, String name, Endpoint endpoint) {
+        int count = deployment.listNodes(Role.GATEWAY).size();
+        NodeSpec next = createNode(
+                Role.GATEWAY,
+                count / Topology.GATEWAYS_PER_GROUP,
+                count % Topology.GATEWAYS_PER_GROUP,
+                new Host(HostList.requireHost(endpoint.host()), null),
+                endpoint.port());
+        NodeSpec node = deployment.findNode(name).orElse(next);
+        if (!node.name().equals(name) || !node.toEndpoint().equals(endpoint)) {
+            throw new IllegalArgumentException(
+                    "NODE must be %s, the first gateway that cluster.json lacks, got '%s' at %s"
+                            .formatted(next.name(), name, endpoint.toAddress()));
+        }
+        return node;
+    }
+
     private static NodeSpec createGuarantor(String operatorName, int group, int index, String host, int port) {
         return new NodeSpec(
                 getNodeName(operatorName, index), Role.GUARANTOR, operatorName, group, index, host, port, null);

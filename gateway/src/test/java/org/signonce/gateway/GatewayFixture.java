@@ -295,9 +295,14 @@ public final class GatewayFixture {
 
     /** Restarts every gateway with these keys of its configuration changed. */
     void reconfigureGateways(Map<String, Object> configOverrides) {
+        reconfigureGateways(configOverrides, gateways.length);
+    }
+
+    /** Restarts only the first {@code count} gateways. */
+    void reconfigureGateways(Map<String, Object> configOverrides, int count) {
         config =
                 Json.applyOverrides("test", config, Json.getMapper().valueToTree(configOverrides), GatewayConfig.class);
-        for (int index = 0; index < gateways.length; index++) {
+        for (int index = 0; index < count; index++) {
             restartGateway(index, false);
         }
         awaitReady();

@@ -65,6 +65,16 @@ class LaneForwardingTest {
     }
 
     @Test
+    void gatewayAppliesItsFloorToThePaymentsOfAnotherLane() {
+        fixture.reconfigureGateways(Map.of("min_quorum_overlap", 3), 1);
+        fixture.runBatches(12);
+
+        assertThat(fixture.submitPayment(0, createTap()).isAccepted()).isFalse();
+        assertThat(listVoteSources()).isEmpty();
+        assertThat(fixture.submitPayment(1, createTap())).isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
     void paymentsOfSeveralClientsShareACall() {
         List<PaymentOutcome> outcomes = startPayments(20, 300);
         fixture.runBatches(1);

@@ -5,20 +5,26 @@ import static org.signonce.systemtests.ClusterExtension.waitUntil;
 import static org.signonce.systemtests.TestRandom.RANDOM;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.signonce.cli.SignonceCommand;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.cluster.Deployment;
+import org.signonce.cluster.Directories;
+import org.signonce.cluster.NodeConfig;
 import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
@@ -34,6 +40,7 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.runtime.config.Json;
+import org.signonce.runtime.directory.NetworkDirectory;
 
 /** Real processes: follows "Add a group" of docs/payment-ids.md while a terminal takes payments. */
 class AddGatewayGroupTest {
@@ -60,11 +67,18 @@ class AddGatewayGroupTest {
         }
         assertThat(fetchLayout(firstGateway)).isEqualTo(1);
         Path olderCopy = copyOlderDirectory();
+        for (NodeSpec gateway : CLUSTER.getDeployment().listNodes(Role.GATEWAY)) {
+            demandExtraVote(gateway);
+            if (gateway.equals(firstGateway)) {
+                assertRefused(CLUSTER.runCommand("acquirer", "add-gateway-group"), "the gateways differ in extra_vote");
+            }
+        }
 
         var load = new PaymentLoad(new Shoppers(CLUSTER, 2, 100_000).listWallets(), CLUSTER.openTerminal(merchant));
         List<NodeSpec> gateways;
         try (load) {
             load.waitForMorePayments(10);
+            addGroupWithoutANetworkFile(firstGateway);
             addGroupWithoutStdout();
             JsonNode result = CLUSTER.runCommand("acquirer", "add-gateway-group", "--output", "json")
                     .requireSuccess()
@@ -73,6 +87,10 @@ class AddGatewayGroupTest {
             assertRefused(CLUSTER.runCommand("acquirer", "add-gateway-group"), "first restart each gateway");
             gateways = Deployment.load(directory).listNodes(Role.GATEWAY);
             assertThat(gateways).hasSize(6);
+            assertThat(NodeConfig.read(CLUSTER.getDeployment().getConfigFile(gateways.getLast()), Map.of())
+                            .settings())
+                    .containsEntry("extra_votes", 1)
+                    .containsEntry("extra_vote_amount", 1_000_000);
 
             List<String> restart = new ArrayList<>(List.of("cluster", "restart"));
             result.get("gateways_to_restart").forEach(name -> restart.add(name.asText()));
@@ -100,6 +118,65 @@ class AddGatewayGroupTest {
         assertRefused(
                 CommandResult.runCommand("acquirer", "add-gateway-group", "--cluster", olderCopy),
                 "use the newest cluster directory");
+        assertRenewalNeedsEveryGateway(olderCopy, gateways);
+    }
+
+    private static void assertRenewalNeedsEveryGateway(Path olderCopy, List<NodeSpec> gateways) throws IOException {
+        Object[] renewal = {
+            "certificate",
+            "renew",
+            "--organization",
+            "acquirer",
+            "--with-ca",
+            "--cluster",
+            olderCopy,
+            "--output",
+            "json"
+        };
+        Path networkFile = olderCopy.resolve("network.json");
+        String olderNetwork = Files.readString(networkFile);
+        assertRefused(CommandResult.runCommand(Arrays.copyOf(renewal, renewal.length - 2)), "node recover");
+        assertThat(networkFile).hasContent(olderNetwork);
+
+        for (NodeSpec gateway : gateways.subList(3, 6)) {
+            CommandResult.runCommand(
+                            "node",
+                            "recover",
+                            gateway.name(),
+                            gateway.toEndpoint().toAddress(),
+                            "--cluster",
+                            olderCopy)
+                    .requireSuccess();
+        }
+        assertThat(CommandResult.runCommand(renewal)
+                        .requireSuccess()
+                        .parseStdout()
+                        .get("renewed")
+                        .size())
+                .isEqualTo(6);
+        assertThat(NetworkDirectory.read(networkFile).gatewayGroups())
+                .isEqualTo(CLUSTER.getDeployment().readNetworkDirectory().gatewayGroups());
+    }
+
+    /** No payment of this test reaches the amount. */
+    private static void demandExtraVote(NodeSpec gateway) {
+        Path configFile = CLUSTER.getDeployment().getConfigFile(gateway);
+        ObjectNode config = Json.read(configFile, ObjectNode.class);
+        config.withObjectProperty("settings").put("extra_votes", 1).put("extra_vote_amount", 1_000_000);
+        Json.write(configFile, config);
+        CLUSTER.runCommand("cluster", "restart", gateway.name()).requireSuccess();
+    }
+
+    /** The command fails after it has recorded the group, with the exit code of an invalid input. */
+    private static void addGroupWithoutANetworkFile(NodeSpec node) throws IOException {
+        Path networkFile = CLUSTER.getDeployment().getNodeDirectory(node).resolve("network.json");
+        String content = Files.readString(networkFile);
+        Files.delete(networkFile);
+        Path obstacle = Files.createDirectories(networkFile.resolve("entry"));
+        assertThat(CLUSTER.runCommand("acquirer", "add-gateway-group").exitCode())
+                .isEqualTo(ExitCode.USAGE);
+        Directories.deleteRecursively(obstacle.getParent());
+        Files.writeString(networkFile, content);
     }
 
     /** The command fails at its last step, so the next run must resume it. */
@@ -115,7 +192,11 @@ class AddGatewayGroupTest {
     private Path copyOlderDirectory() throws IOException {
         Path copy = CLUSTER.createDirectory("older");
         Files.createDirectories(copy.resolve("organizations/acquirer"));
-        for (String file : List.of("cluster.json", "network.json", "organizations/acquirer/admin.pem")) {
+        List<Path> files = new ArrayList<>(List.of(Path.of("cluster.json"), Path.of("network.json")));
+        try (Stream<Path> keyFiles = Files.list(directory.resolve("organizations/acquirer"))) {
+            keyFiles.map(directory::relativize).forEach(files::add);
+        }
+        for (Path file : files) {
             Files.copy(directory.resolve(file), copy.resolve(file));
         }
         return copy;

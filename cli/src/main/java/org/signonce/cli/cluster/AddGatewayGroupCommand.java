@@ -35,8 +35,11 @@ import picocli.CommandLine.Option;
         })
 final class AddGatewayGroupCommand implements Callable<Integer> {
     private static final String GROUP_KEY = "group";
+    private static final String SETTINGS_KEY = "settings";
 
     private record ChosenGroup(List<NodeSpec> members) {}
+
+    private record CopiedSettings(Map<String, Object> settings) {}
 
     @Mixin
     private final ClusterOption cluster = new ClusterOption();
@@ -61,8 +64,12 @@ final class AddGatewayGroupCommand implements Callable<Integer> {
         boolean startsHere = hosts.isEmpty();
         RetryRecord.runOnce(deployment.directory(), List.of("acquirer add-gateway-group", hosts), output, retry -> {
             List<NodeSpec> members = findOrChooseMembers(retry, deployment, hosts);
-            new GatewayGroupGenerator(deployment, members).generateFiles(hostOptions.exposesMetrics, startsHere);
+            Map<String, Object> settings = retry.findValue(SETTINGS_KEY, CopiedSettings.class)
+                    .map(CopiedSettings::settings)
+                    .orElse(Map.of());
             retry.markHalfDone();
+            new GatewayGroupGenerator(deployment, members, settings)
+                    .generateFiles(hostOptions.exposesMetrics, startsHere);
             if (startsHere) {
                 try (LocalCluster localCluster = LocalCluster.attach(deployment.directory())) {
                     localCluster.startNodes(members, output::printProgress);
@@ -90,8 +97,10 @@ final class AddGatewayGroupCommand implements Callable<Integer> {
                 ? LocalCluster.chooseNextGatewayGroup(deployment)
                 : NodeLayout.createNextGatewayGroup(deployment, hosts, hostOptions.firstPort);
         new GatewayGroupGenerator(deployment, members).validateMembers();
-        GatewayGroupCheck.requireCurrentGroupCount(deployment);
+        var settings = new CopiedSettings(GatewayGroupCheck.fetchSettingsOfNewGroup(deployment));
         retry.removeValue(GROUP_KEY);
+        retry.removeValue(SETTINGS_KEY);
+        retry.storeIfAbsent(SETTINGS_KEY, CopiedSettings.class, settings);
         return retry.storeIfAbsent(GROUP_KEY, ChosenGroup.class, new ChosenGroup(members))
                 .members();
     }

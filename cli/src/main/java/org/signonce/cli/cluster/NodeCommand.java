@@ -136,8 +136,11 @@ public final class NodeCommand {
                     String address)
             throws IOException {
         Deployment deployment = options.lockDeployment();
-        NodeSpec node = NodeLayout.describeExistingNode(
-                deployment, name, Endpoint.of(options.getOperatorName(deployment), address));
+        NodeSpec node = name.matches("gateway-[0-9]+-[0-9]+")
+                ? NodeLayout.describeExistingGateway(
+                        deployment, name, Endpoint.of(Deployment.ACQUIRER_ORGANIZATION, address))
+                : NodeLayout.describeExistingNode(
+                        deployment, name, Endpoint.of(options.getOperatorName(deployment), address));
         new DeploymentGenerator(deployment, /* exposesMetrics= */ false).addNode(node);
         options.output.printResult(Map.of("node", node), "Recorded %s in %s".formatted(name, deployment.directory()));
     }

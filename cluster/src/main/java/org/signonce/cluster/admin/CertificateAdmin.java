@@ -71,6 +71,10 @@ public final class CertificateAdmin {
     public void requireIssuingDirectory() {
         if (announcer != null) {
             announcer.requireIssuingDirectory();
+        } else if (session.organization.equals(Deployment.ACQUIRER_ORGANIZATION)) {
+            // The stored certificate of an older copy may have expired.
+            presentIdentity(keys.readAuthority().issue(CertificateAuthority.ADMINISTRATOR_NAME));
+            GatewayGroupCheck.requireAllGroups(session);
         }
     }
 
@@ -79,6 +83,7 @@ public final class CertificateAdmin {
         if (announcer != null) {
             throw new IllegalArgumentException("--with-ca is not for operators; run 'signonce certificate replace-ca'");
         }
+        requireIssuingDirectory();
         keys.writeAuthority(keys.readAuthority().renewCertificate());
         deployment.updateNetworkFiles(session.organization);
     }
@@ -211,7 +216,10 @@ public final class CertificateAdmin {
     }
 
     private void replaceAdminIdentity(CertificateAuthority authority) {
-        TlsIdentity identity = keys.issueAdminIdentity(authority);
+        presentIdentity(keys.issueAdminIdentity(authority));
+    }
+
+    private void presentIdentity(TlsIdentity identity) {
         session.environment.runOnLoop(
                 () -> session.environment.getLocalIdentity().replaceIdentity(identity));
     }

@@ -131,14 +131,24 @@ public final class DeploymentGenerator {
         if (deployment.findNode(node.name()).isEmpty()) {
             deployment.withNode(node).saveManifest();
         }
+        if (node.role() == Role.GATEWAY) {
+            GatewayGroupGenerator.updateNetworkFiles(Deployment.load(deployment.directory()));
+        }
     }
 
     /** Refuses to overwrite the directory of another node. */
     public void writeNodeDirectory(NodeSpec node) throws IOException {
+        writeNodeDirectory(node, Map.of());
+    }
+
+    /** {@code overrides} replace settings of the topology. */
+    void writeNodeDirectory(NodeSpec node, Map<String, Object> overrides) throws IOException {
+        Map<String, Object> settings = createSettings(node);
+        settings.putAll(overrides);
         Map<String, Object> controller = new LinkedHashMap<>(topology.controller());
         controller.put("replication_factor", topology.replicationFactor());
         var options = new OrganizationDirectory.NodeOptions(
-                exposesMetrics, topology.shardsPerCommittee(), createSettings(node), controller);
+                exposesMetrics, topology.shardsPerCommittee(), settings, controller);
         deployment
                 .getOrganization(node.organization())
                 .writeNodeDirectory(deployment.getNodeDirectory(node), node, deployment.getNetworkFile(), options);

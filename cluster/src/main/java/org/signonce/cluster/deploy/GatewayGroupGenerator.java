@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.Directories;
@@ -23,8 +24,15 @@ import org.signonce.runtime.directory.NetworkDirectory.GatewayGroup;
 public final class GatewayGroupGenerator {
     private final Deployment deployment;
     private final List<NodeSpec> members;
+    private final Map<String, Object> settings;
 
     public GatewayGroupGenerator(Deployment deployment, List<NodeSpec> members) {
+        this(deployment, members, Map.of());
+    }
+
+    /** {@code settings} replace those of the topology. */
+    public GatewayGroupGenerator(Deployment deployment, List<NodeSpec> members, Map<String, Object> settings) {
+        this.settings = settings;
         this.deployment = deployment;
         this.members = List.copyOf(members);
     }
@@ -78,6 +86,11 @@ public final class GatewayGroupGenerator {
             }
             extended.saveManifest();
         }
+        updateNetworkFiles(extended);
+    }
+
+    /** Appends the complete groups of the manifest to the network files that lack them. */
+    static void updateNetworkFiles(Deployment extended) {
         extended.updateNetworkFiles(extended.nodes(), network -> appendMissingGroups(extended, network));
     }
 
@@ -96,9 +109,9 @@ public final class GatewayGroupGenerator {
         return node.host().matches("(?i)127\\.[0-9.]+|localhost");
     }
 
-    private static void writeMemberDirectory(
+    private void writeMemberDirectory(
             Deployment extended, NodeSpec member, boolean exposesMetrics, boolean initializesData) throws IOException {
-        new DeploymentGenerator(extended, exposesMetrics).writeNodeDirectory(member);
+        new DeploymentGenerator(extended, exposesMetrics).writeNodeDirectory(member, settings);
         Path networkFile = extended.getNodeDirectory(member).resolve(OrganizationDirectory.NETWORK_FILE);
         Json.write(networkFile, appendMissingGroups(extended, NetworkDirectory.read(networkFile)));
         if (initializesData) {

@@ -229,6 +229,10 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         var secrets = new AcquirerSecrets(KeyFiles.readSecret(secretFile), reversalKey::get);
         GatewayConfig settings = readSettings(GatewayConfig.DEFAULTS, GatewayConfig.class);
         var gateway = new GatewayNode(environment, settings, directory, getEndpoint(), secrets);
+        GatewaySetup.serve(
+                production,
+                () -> new GatewaySetup(
+                        settings, Objects.requireNonNull(reversalKey.get()).getPublicKey()));
         var revocations = new KeyRevocationService(
                 production, directory.parameters().networkId(), gateway.getTokenAuthority(), getDataDirectory());
         revocations.start(

@@ -116,6 +116,7 @@ public final class PaymentForwarder {
                     Duration.ofMillis(request.timeoutMillis()), () -> listener.onOutcome(PaymentOutcome.PENDING));
         } else if (router.isOwnKey(request.payment().spend().partitionKey())
                 || !payments.isAdmitting()
+                || payments.isBelowFloor(request)
                 || authorizer.checkPayment(request) instanceof Validation.Refused) {
             servePayment(origin, request, listener);
         } else {

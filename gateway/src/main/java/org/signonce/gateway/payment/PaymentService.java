@@ -152,6 +152,12 @@ public final class PaymentService {
         return !isStopping && recovery.mayAcceptPayments() && certificates.isWritable();
     }
 
+    /** Returns whether this gateway refuses the committee of a terminal's payment, whatever another gateway would do. */
+    public boolean isBelowFloor(PaymentRequest request) {
+        return request.credential() != null
+                && receiver.checkFloors(request.payment().spend()) instanceof Validation.Refused;
+    }
+
     /** Returns the share of their taps that terminals should take now. */
     public int getAdmitPercent() {
         return admission.getAdmitPercent();

@@ -96,7 +96,8 @@ final class ShardPlanner {
 
     /**
      * Returns the next step towards a shard boundary at every lane boundary. If the split would leave a lane with two shards, as after
-     * the addition of a lane, those merge first.
+     * the addition of a lane, those merge first. A reopened shard stays apart, because the merged shard would refuse its neighbor's
+     * older locks too.
      */
     Optional<ReconfigurationPlan> planLaneAlignment() {
         return laneBoundaries.stream()
@@ -106,7 +107,11 @@ final class ShardPlanner {
                     long startKey = getShard(boundary).range().start();
                     boolean startsLane = laneBoundaries.contains(startKey)
                             || startKey <= PartitionKey.of(PartitionKey.getCommitteeId(boundary), 0);
-                    return startsLane ? planSplit(getShard(boundary), boundary) : planMerge(getShard(startKey - 1));
+                    return startsLane
+                                    || getShard(startKey - 1).minLockHeight()
+                                            != getShard(boundary).minLockHeight()
+                            ? planSplit(getShard(boundary), boundary)
+                            : planMerge(getShard(startKey - 1));
                 });
     }
 
