@@ -46,7 +46,7 @@ class PolicyTest {
 
         assertThat(ledger.getPolicy(2))
                 .isEqualTo(new NetworkPolicy(
-                        5, 1, 3, MIN_BOND, 8000, List.of(new NetworkPolicy.CommitteeStatus(0, CommitteeState.OPEN))));
+                        6, 1, 3, MIN_BOND, 8000, List.of(new NetworkPolicy.CommitteeStatus(0, CommitteeState.OPEN))));
         assertThat(operators)
                 .allSatisfy(
                         operator -> assertThat(ledger.getBondDetails(operator).payers())
