@@ -291,7 +291,7 @@ class GatewayReversalTest {
     }
 
     @Test
-    void probeOfARefundIdPaysNothingAndChangesNoLaterAnswer() {
+    void probeOfARefundIdPaysNothingAndChangesNoOtherRefund() {
         fixture.submitPayment(payment);
         fixture.runBatches(2);
         assertThat(refund(apiKey, 1, 100).state()).isEqualTo(State.REFUNDED);
@@ -305,7 +305,8 @@ class GatewayReversalTest {
         }
 
         assertThat(refund(apiKey, 1, 100).refundedAmount()).isEqualTo(100);
-        assertThat(refund(apiKey, 2, 100).refundedAmount()).isEqualTo(200);
+        assertThat(refund(apiKey, 2, 100).refusal()).isEqualTo(RefusalCode.REFUND_ID_REUSED);
+        assertThat(refund(apiKey, 3, 100).refundedAmount()).isEqualTo(200);
     }
 
     @Test
