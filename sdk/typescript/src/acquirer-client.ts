@@ -46,7 +46,7 @@ export class AcquirerClient {
 
   /**
    * All calls with one `requestId` have one effect. More than 1,000 changes take several requests, of which a failure
-   * leaves the earlier ones applied.
+   * leaves the earlier ones applied, and the later ones unsent.
    */
   changeMerchants(requestId: string, changes: readonly MerchantChange[]): Promise<MerchantEntry[]> {
     return this.#sendChanges("merchants", requestId, changes);
@@ -78,11 +78,19 @@ export class AcquirerClient {
   async #sendChanges<R>(listName: string, requestId: string, changes: readonly Change[]): Promise<R[]> {
     const entries: R[] = [];
     for (let start = 0; start < changes.length; start += MAX_ITEMS) {
-      const response = await this.#api.sendRequest<Record<string, R[]>>("POST", `${PATH}/${listName}`, {
-        requestId: start === 0 ? requestId : `${requestId}#${start}`,
-        [listName]: changes.slice(start, start + MAX_ITEMS),
-      });
-      entries.push(...(response[listName] as R[]));
+      const end = start + MAX_ITEMS;
+      try {
+        const response = await this.#api.sendRequest<Record<string, R[]>>("POST", `${PATH}/${listName}`, {
+          requestId: start === 0 ? requestId : `${requestId}#${start}`,
+          [listName]: changes.slice(start, end),
+        });
+        entries.push(...(response[listName] as R[]));
+      } catch (error) {
+        if (error instanceof Error && end < changes.length) {
+          error.message += `. The changes from index ${end} on were not sent`;
+        }
+        throw error;
+      }
     }
     return entries;
   }

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.IdConverter;
@@ -23,6 +22,7 @@ import org.signonce.client.api.RegistryChange;
 import org.signonce.client.api.RegistryEntry;
 import org.signonce.cluster.KeyFiles;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.config.AtomicFiles;
 import org.signonce.runtime.config.KeyReader;
 import picocli.CommandLine.Command;
@@ -41,6 +41,9 @@ public final class ImportCommand extends AcquirerApiCommand {
     private static final int MAX_FILE_STEM_LENGTH = 40;
 
     private record Result(int merchantCount, int newMerchantCount, int terminalCount) {}
+
+    /** @param keyFile null unless {@code --key-directory} has the key of {@code account} */
+    private record Merchant(PublicKey account, @Nullable Path keyFile, List<ImportRequests.Item> items) {}
 
     @Parameters(
             paramLabel = "FILE",
@@ -76,43 +79,74 @@ public final class ImportCommand extends AcquirerApiCommand {
                     ImportPlan.create(content, existing, keyDirectory != null).merchants();
             KeyReader keyReader = KeyReader.getCurrent();
             AcquirerInfo info = acquirer.getInfo();
-            List<RegistryEntry> merchants = acquirer.changeMerchants(
-                    requestId + "/merchants",
-                    plan.parallelStream()
-                            .map(rows -> rows.completeChange(keyReader.callAsCurrent(() -> startChange(info, rows))))
-                            .toList());
-            List<RegistryEntry> terminals = acquirer.changeTerminals(
-                    requestId + "/terminals",
-                    IntStream.range(0, plan.size())
-                            .mapToObj(index -> plan.get(index)
-                                    .listTerminalChanges(merchants.get(index).merchant()))
-                            .flatMap(List::stream)
-                            .toList());
-            if (keysFile != null) {
-                writeKeys(keysFile, merchants, terminals);
-            }
             Set<PublicKey> known =
                     existing.stream().map(RegistryEntry::merchant).collect(Collectors.toSet());
-            int newCount = (int) merchants.stream()
-                    .filter(entry -> !known.contains(entry.merchant()))
+            List<Merchant> prepared = plan.parallelStream()
+                    .map(rows -> keyReader.callAsCurrent(() -> prepareMerchant(info, rows)))
+                    .toList();
+            for (int index = 0; index < plan.size(); index++) {
+                Merchant merchant = prepared.get(index);
+                if (plan.get(index).account == null && known.contains(merchant.account())) {
+                    throw content.table()
+                            .createRowError(
+                                    plan.get(index).firstRowIndex,
+                                    "no merchant has its reference, but %s is the account key of merchant %s; move that file away to create a new merchant"
+                                            .formatted(merchant.keyFile(), merchant.account()));
+                }
+            }
+            List<ImportRequests.Item> items = prepared.stream()
+                    .flatMap(merchant -> merchant.items().stream())
+                    .toList();
+            List<RegistryEntry> entries = new ImportRequests(requestId, items).sendAll(client);
+            if (keysFile != null) {
+                writeKeys(keysFile, prepared, entries);
+            }
+            int newCount = (int) prepared.stream()
+                    .filter(merchant -> !known.contains(merchant.account()))
                     .count();
+            var result = new Result(prepared.size(), newCount, items.size() - prepared.size());
             output.printResult(
-                    new Result(merchants.size(), newCount, terminals.size()),
-                    "Imported %d merchants, of which %d are new, and %d terminals.%s"
+                    result,
+                    "Imported %d merchants, of which %d are new, and %d terminals.%s%s"
                             .formatted(
-                                    merchants.size(),
+                                    result.merchantCount(),
                                     newCount,
-                                    terminals.size(),
+                                    result.terminalCount(),
+                                    describeRevocations(items),
                                     keysFile == null ? "" : " Their API keys are in " + keysFile));
         }
     }
 
+    private static String describeRevocations(List<ImportRequests.Item> items) {
+        List<ImportRequests.Item> revocations =
+                items.stream().filter(ImportRequests.Item::isRevocation).toList();
+        long terminalCount =
+                revocations.stream().filter(ImportRequests.Item::isTerminal).count();
+        return revocations.isEmpty()
+                ? ""
+                : " Revoked or replaced the keys of %d merchants and %d terminals."
+                        .formatted(revocations.size() - terminalCount, terminalCount);
+    }
+
     /** A generated key is durable before its account is bound, and a repeated run finds it by the reference. */
-    private RegistryChange startChange(AcquirerInfo info, ImportPlan.MerchantRows rows) {
-        return rows.account != null
-                ? RegistryChange.ofMerchant(rows.account)
-                : RegistryChange.ofNewMerchant(
-                        info, KeyFiles.readOrGenerateSigningKey(getKeyFile(Objects.requireNonNull(rows.reference))));
+    private Merchant prepareMerchant(AcquirerInfo info, ImportPlan.MerchantRows rows) {
+        PublicKey account = rows.account;
+        if (account == null) {
+            Path keyFile = getKeyFile(Objects.requireNonNull(rows.reference));
+            SigningKey key = KeyFiles.readOrGenerateSigningKey(keyFile);
+            return new Merchant(
+                    key.getPublicKey(),
+                    keyFile,
+                    rows.listItems(key.getPublicKey(), RegistryChange.ofNewMerchant(info, key)));
+        }
+        Path keyFile =
+                keyDirectory == null || keysFile == null || rows.reference == null ? null : getKeyFile(rows.reference);
+        // The file may be that of an earlier merchant with this reference.
+        boolean isOwnFile = keyFile != null
+                && Files.exists(keyFile)
+                && KeyFiles.readSigningKey(keyFile).getPublicKey().equals(account);
+        return new Merchant(
+                account, isOwnFile ? keyFile : null, rows.listItems(account, RegistryChange.ofMerchant(account)));
     }
 
     /** The hash separates references that differ only in case or in characters that no file name has. */
@@ -126,18 +160,19 @@ public final class ImportCommand extends AcquirerApiCommand {
                         + ".key");
     }
 
-    private void writeKeys(Path target, List<RegistryEntry> merchants, List<RegistryEntry> terminals) {
+    private static void writeKeys(Path target, List<Merchant> prepared, List<RegistryEntry> entries) {
         Map<PublicKey, Path> keyFiles = new HashMap<>();
-        for (RegistryEntry merchant : merchants) {
-            if (keyDirectory != null
-                    && merchant.reference() != null
-                    && Files.exists(getKeyFile(merchant.reference()))) {
-                keyFiles.put(merchant.merchant(), getKeyFile(merchant.reference()));
+        for (Merchant merchant : prepared) {
+            if (merchant.keyFile() != null) {
+                keyFiles.put(merchant.account(), merchant.keyFile());
             }
         }
+        List<RegistryEntry> merchants =
+                entries.stream().filter(entry -> entry.terminalId() == null).toList();
+        Stream<RegistryEntry> terminals = entries.stream().filter(entry -> entry.terminalId() != null);
         AtomicFiles.writePrivate(
                 target,
                 RegistryExport.formatKeys(
-                        Stream.concat(merchants.stream(), terminals.stream()).toList(), merchants, keyFiles));
+                        Stream.concat(merchants.stream(), terminals).toList(), merchants, keyFiles));
     }
 }

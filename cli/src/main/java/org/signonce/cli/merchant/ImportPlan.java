@@ -1,5 +1,7 @@
 package org.signonce.cli.merchant;
 
+import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.api.RegistryChange;
 import org.signonce.client.api.RegistryEntry;
@@ -21,6 +24,7 @@ record ImportPlan(List<MerchantRows> merchants) {
         /** Null for a new merchant whose key the import generates. */
         final @Nullable PublicKey account;
 
+        final int firstRowIndex;
         final Map<Long, RegistryFile.Row> terminalRows = new LinkedHashMap<>();
 
         @Nullable
@@ -31,26 +35,33 @@ record ImportPlan(List<MerchantRows> merchants) {
         private @Nullable Boolean isRevoked;
         private boolean replacesKey;
 
-        MerchantRows(@Nullable PublicKey account) {
+        MerchantRows(@Nullable PublicKey account, int firstRowIndex) {
+            this.firstRowIndex = firstRowIndex;
             this.account = account;
         }
 
-        RegistryChange completeChange(RegistryChange change) {
+        /** Returns the item of the merchant, which completes {@code change}, and then those of its terminals. */
+        List<ImportRequests.Item> listItems(PublicKey merchant, RegistryChange change) {
             if (reference != null) {
                 change.setReference(reference);
             }
-            return setFields(change, name, maxAmount, isRevoked, replacesKey);
-        }
-
-        List<RegistryChange> listTerminalChanges(PublicKey merchant) {
-            return terminalRows.entrySet().stream()
-                    .map(entry -> setFields(
-                            RegistryChange.ofTerminal(merchant, entry.getKey()),
-                            entry.getValue().terminalName(),
+            List<ImportRequests.Item> items = new ArrayList<>();
+            items.add(new ImportRequests.Item(
+                    firstRowIndex,
+                    /* isTerminal= */ false,
+                    replacesKey || Boolean.TRUE.equals(isRevoked),
+                    setFields(change, name, maxAmount, isRevoked, replacesKey)));
+            terminalRows.forEach((terminalId, row) -> items.add(new ImportRequests.Item(
+                    row.index(),
+                    /* isTerminal= */ true,
+                    row.isRevocation(),
+                    setFields(
+                            RegistryChange.ofTerminal(merchant, terminalId),
+                            row.terminalName(),
                             null,
-                            entry.getValue().isRevoked(),
-                            entry.getValue().replacesKey()))
-                    .toList();
+                            row.isRevoked(),
+                            row.replacesKey()))));
+            return items;
         }
 
         private void addRow(RegistryFile.Row row) {
@@ -86,17 +97,34 @@ record ImportPlan(List<MerchantRows> merchants) {
         };
         existing.forEach(entry -> addAccount.accept(entry.reference(), entry.merchant()));
         file.rows().forEach(row -> addAccount.accept(row.reference(), row.merchant()));
+        Map<String, String> referencesByAppearance = new HashMap<>();
+        Set<String> existingReferences = existing.stream()
+                .map(RegistryEntry::reference)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        existingReferences.forEach(reference -> referencesByAppearance.put(foldAppearance(reference), reference));
+        Set<PublicKey> revokedAccounts = existing.stream()
+                .filter(entry -> RegistryFile.isRevokedStatus(entry.status()))
+                .map(RegistryEntry::merchant)
+                .collect(Collectors.toSet());
         Map<Object, MerchantRows> merchantsByIdentity = new LinkedHashMap<>();
         for (RegistryFile.Row row : file.rows()) {
             try {
                 PublicKey account = findAccount(row, accountsByReference.getOrDefault(row.reference(), Set.of()));
+                String reference = row.reference();
+                if (reference != null && !existingReferences.contains(reference)) {
+                    requireDistinctAppearance(reference, referencesByAppearance);
+                }
                 if (account == null) {
                     requireCreatable(row, canGenerateKeys);
+                }
+                if (row.isRevocation() || (row.isRevoked() != null && revokedAccounts.contains(account))) {
+                    requireUnambiguousHolder(file, row);
                 }
                 merchantsByIdentity
                         .computeIfAbsent(
                                 Objects.<Object>requireNonNullElse(account, row.reference()),
-                                _ -> new MerchantRows(account))
+                                _ -> new MerchantRows(account, row.index()))
                         .addRow(row);
             } catch (IllegalArgumentException exception) {
                 throw file.table().createRowError(row.index(), String.valueOf(exception.getMessage()));
@@ -131,10 +159,43 @@ record ImportPlan(List<MerchantRows> merchants) {
         return accountsOfReference.stream().findFirst().orElse(row.merchant());
     }
 
+    private static void requireUnambiguousHolder(RegistryFile file, RegistryFile.Row row) {
+        file.findPossibleTerminalColumn(row).ifPresent(heading -> {
+            throw new IllegalArgumentException(
+                    "it would change the status or key of the whole merchant, but has a value in the unknown column '%s'; if that names a terminal, rename it to terminal_id, and otherwise remove it or add an empty column terminal_id"
+                            .formatted(heading));
+        });
+    }
+
+    /** Adds the new {@code reference} to {@code referencesByAppearance}. */
+    private static void requireDistinctAppearance(String reference, Map<String, String> referencesByAppearance) {
+        String other = referencesByAppearance.putIfAbsent(foldAppearance(reference), reference);
+        if (other != null && !other.equals(reference)) {
+            throw new IllegalArgumentException(
+                    "reference '%s' looks like '%s', but has other characters; copy the reference exactly, or choose a different one"
+                            .formatted(escapeNonAscii(reference), escapeNonAscii(other)));
+        }
+    }
+
+    /** Maps the forms that keyboards, editors and file systems exchange for one another to one text. */
+    private static String foldAppearance(String reference) {
+        return Normalizer.normalize(reference, Normalizer.Form.NFKC)
+                .replaceAll("\\p{Zs}+", " ")
+                .replaceAll("[\\p{Pd}\\x{2212}]", "-")
+                .replaceAll("[\\x{2018}\\x{2019}\\x{2BC}]", "'")
+                .replaceAll("[\\x{201C}\\x{201D}]", "\"");
+    }
+
+    private static String escapeNonAscii(String text) {
+        return text.codePoints()
+                .mapToObj(point -> point < 0x80 ? Character.toString(point) : "<U+%04X>".formatted(point))
+                .collect(Collectors.joining());
+    }
+
     /** A mistyped reference must not turn a revocation into a new merchant. */
     private static void requireCreatable(RegistryFile.Row row, boolean canGenerateKeys) {
         String problem = "no merchant has reference '%s'".formatted(row.reference());
-        if (row.replacesKey() || Boolean.TRUE.equals(row.isRevoked())) {
+        if (row.isRevocation()) {
             throw new IllegalArgumentException(problem + ", so there is nothing to revoke");
         }
         if (!canGenerateKeys) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.cli.common.CsvTable;
@@ -81,7 +82,11 @@ record RegistryFile(CsvTable table, List<Row> rows, List<String> ignoredColumns)
             @Nullable Long terminalId,
             @Nullable String terminalName,
             @Nullable Boolean isRevoked,
-            boolean replacesKey) {}
+            boolean replacesKey) {
+        boolean isRevocation() {
+            return replacesKey || Boolean.TRUE.equals(isRevoked);
+        }
+    }
 
     static RegistryFile read(Path file) throws IOException {
         CsvTable table = CsvTable.read(
@@ -127,6 +132,19 @@ record RegistryFile(CsvTable table, List<Row> rows, List<String> ignoredColumns)
                                 && Column.find(heading).isEmpty()
                                 && !OUTPUT_COLUMNS.contains(normalizeHeading(heading)))
                         .toList());
+    }
+
+    /** Returns the heading of an ignored column that may name the terminal of {@code row}, because no other column can. */
+    Optional<String> findPossibleTerminalColumn(Row row) {
+        List<String> header = table.getHeader();
+        List<String> cells = table.rows().get(row.index());
+        return header.stream().anyMatch(heading -> Column.find(heading).equals(Optional.of(Column.TERMINAL_ID)))
+                ? Optional.empty()
+                : IntStream.range(0, header.size())
+                        .filter(index -> ignoredColumns.contains(header.get(index))
+                                && !cells.get(index).isEmpty())
+                        .mapToObj(header::get)
+                        .findFirst();
     }
 
     static OptionalLong parseMaxAmount(String text) {

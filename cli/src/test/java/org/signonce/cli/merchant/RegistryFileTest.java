@@ -58,11 +58,38 @@ class RegistryFileTest {
                 "reference,name/a,x/reference,name|row 3: it is a second header",
                 "a,x/reference,name/b,y|row 1: it is above the header",
                 "reference,name,Name/a,x,y|row 1: several columns are named 'name'",
+                "Reference,Terminal No,Status/-17,2,revoked|row 2: it would change the status or key of the whole merchant",
+                "reference,Till,replace_key/-17,2,yes|row 2: it would change the status or key of the whole merchant",
+                "reference,name/\u201317,x|row 2: reference '<U+2013>17' looks like '-17'",
+                "reference,name/caf\u00e9,x/cafe\u0301,x|row 3: reference 'cafe<U+0301>' looks like 'caf<U+00E9>'",
+                "reference,name/shop 18,x/shop\u00a018,x|row 3: reference 'shop<U+00A0>18' looks like 'shop 18'",
                 "reference,status/-71,revoked|row 2: no merchant has reference '-71', so there is nothing to revoke"
             })
     void refusesAnAmbiguousFileWithItsRow(String lines, String expectedMessage) {
         assertThatThrownBy(() -> ImportPlan.create(readFile(lines.replace('/', '\n')), List.of(EXISTING), true))
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "reference,note,status\n-17,x,active",
+                "reference,note,status\n-17,,revoked",
+                "reference,note,terminal_id,status\n-17,x,,revoked"
+            })
+    void ignoresAColumnThatCannotRedirectARevocation(String text) throws IOException {
+        assertThat(ImportPlan.create(readFile(text), List.of(EXISTING), true).merchants())
+                .map(rows -> rows.account)
+                .containsExactly(KEY);
+    }
+
+    @Test
+    void refusesToReactivateAMerchantBesideAnUnknownColumn() {
+        var revoked = new RegistryEntry(KEY, null, "shop", null, null, "revoked", 1, null);
+
+        assertThatThrownBy(() ->
+                        ImportPlan.create(readFile("reference,Till,status\nshop,2,active"), List.of(revoked), true))
+                .hasMessageContaining("the unknown column 'Till'");
     }
 
     @Test

@@ -34,7 +34,7 @@ public record AcquirerClient(ApiClient api) {
 
     /**
      * Returns the state and the API key for each of {@code changes}. All calls with one {@code requestId} have one effect. A list
-     * of more than {@link #MAX_ITEMS} takes several requests, of which a failure leaves the earlier ones applied.
+     * of more than {@link #MAX_ITEMS} takes several requests, of which a failure leaves the earlier ones applied, and the later ones unsent.
      */
     public List<RegistryEntry> changeMerchants(String requestId, List<RegistryChange> changes)
             throws InterruptedException {
@@ -84,8 +84,15 @@ public record AcquirerClient(ApiClient api) {
                     .map(RegistryChange::getFields)
                     .toList();
             var body = Map.of("request_id", start == 0 ? requestId : requestId + "#" + start, listName, items);
-            entries.addAll(api.fetchValue("POST", PATH + "/" + listName, body, Listing.class)
-                    .entries());
+            try {
+                entries.addAll(api.fetchValue("POST", PATH + "/" + listName, body, Listing.class)
+                        .entries());
+            } catch (ApiCallException exception) {
+                int end = start + items.size();
+                throw end == changes.size()
+                        ? exception
+                        : exception.appendMessage("The changes from index %d on were not sent".formatted(end));
+            }
         }
         return entries;
     }

@@ -26,6 +26,11 @@ public final class ApiCallException extends RuntimeException {
         this.param = param;
     }
 
+    /** Returns this failure with {@code sentence} added to its message. */
+    public ApiCallException appendMessage(String sentence) {
+        return new ApiCallException(kind, code, getMessage() + ". " + sentence, param);
+    }
+
     public Kind getKind() {
         return kind;
     }

@@ -74,6 +74,7 @@ public final class ApiClient implements AutoCloseable {
     private final String apiKey;
     private final Consumer<String> onProgress;
     private final Duration responseTimeout;
+    private boolean retries = true;
     private int urlIndex;
 
     private interface BodyReader<T> {
@@ -137,6 +138,13 @@ public final class ApiClient implements AutoCloseable {
                 apiKey,
                 onProgress,
                 RESPONSE_TIMEOUT);
+    }
+
+    /** Returns a client that tries each gateway only once. It shares the connections of this one, so only this one is closed. */
+    public ApiClient withoutRetries() {
+        var copy = new ApiClient(urls, client, apiKey, _ -> {}, responseTimeout);
+        copy.retries = false;
+        return copy;
     }
 
     public static String encodeComponent(String text) {
@@ -223,7 +231,7 @@ public final class ApiClient implements AutoCloseable {
             if (invalidUrls.containsAll(urls)) {
                 throw new ApiCallException(ApiCallException.Kind.INVALID, "invalid_url", failures, null);
             }
-            if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+            if (retries ? System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos() : !hasUntriedUrl) {
                 throw new ApiCallException(
                         ApiCallException.Kind.RETRYABLE,
                         "unavailable",
@@ -234,7 +242,7 @@ public final class ApiClient implements AutoCloseable {
                 onProgress.accept("Retrying for up to %d s: %s".formatted(RETRY_TIMEOUT.toSeconds(), failures));
             }
             urlIndex = (urlIndex + 1) % urls.size();
-            Thread.sleep(RETRY_DELAY);
+            Thread.sleep(retries ? RETRY_DELAY : Duration.ZERO);
         }
     }
 
