@@ -36,7 +36,7 @@ A gateway already takes no payment until it has the [payment IDs](../decisions/p
 In that run B must take payments, so it takes them in both. One of three has to go: the confirmation, B's payments, or the promise. The confirmation costs least: the running gateways enforce the change at once, and only the answer is 503 until B returns.
 
 **A running gateway that is cut off.** By the same argument, it cannot tell a partition with a change from one without. It enforces the old state until it reaches a gateway that has the change. It accepts no payment meanwhile, because that needs a peer, and one of any two members has the change; but it can
-serve a revoked key's lookups and reports, and a payment in the moment between its return and its next poll. A lease would close this for a confirmed change, if the gateway refused all keys after a silence and each change waited that long for it. That was not built.
+serve a revoked key's lookups and reports, and a payment in the moment between its return and its next poll. A lease would close this for a confirmed change, if the gateway refused all keys after a silence and each change waited that long for it. That was [built later](revoked-api-key-still-acted.md).
 
 **A group that is being added.** A gateway whose `network.json` lacks the new group does not wait for it. The new group polls such changes, so the promise covers it once all gateways have the new file.
 

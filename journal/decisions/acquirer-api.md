@@ -80,4 +80,4 @@ A tester who had not written the code ran six gateways through kills, a wiped di
 - One reader is a chain of two ledger calls, the encoding, the transfer and the client's parsing. It does not reliably reach 120,000 events a second; readers by partition do.
 - A till's list reads all of its merchant's movements in the period. An index by terminal would cost every payment an entry on the ledger.
 - Request IDs are never forgotten, so the table has a fixed limit of 500,000 entries. Expiry would have to trust the wall clocks.
-- Two different requests with one ID at the same moment can both apply.
+- Two different requests with one ID at the same moment could both apply. [A home now decides the ID](../bugs/concurrent-registry-requests.md).

@@ -35,7 +35,7 @@ export class WebhookRegistry {
     private readonly path: string,
   ) {}
 
-  /** An equal call returns the same webhook and secret. */
+  /** An equal call returns the same webhook. It has `secret` only for 10 minutes, and until a list has shown the webhook. */
   createWebhook(webhook: NewWebhook): Promise<WebhookStatus & { secret: string }> {
     return this.api.sendRequest("POST", this.path, webhook);
   }

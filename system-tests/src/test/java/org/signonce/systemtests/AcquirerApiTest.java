@@ -42,6 +42,7 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.api.gateway.AcquirerKey;
 import org.signonce.protocol.api.gateway.GatewayCredential;
+import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
@@ -113,6 +114,92 @@ class AcquirerApiTest {
     }
 
     @Test
+    void importGivesNoMerchantTheKeyFileOfAnEarlierOne() throws Exception {
+        Path directory = CLUSTER.createDirectory("successor");
+        Path file = Files.writeString(directory.resolve("shops.csv"), "reference,name\ncorner,First\n");
+        Path keysFile = directory.resolve("keys.csv");
+        Object[] command = {
+            "acquirer", "import", file, "--key-directory", directory.resolve("accounts"), "--write", keysFile
+        };
+        runJson(command);
+        assertThat(keysFile).content().contains(".key");
+        PublicKey first = acquirer.listMerchants().stream()
+                .filter(entry -> "corner".equals(entry.reference()))
+                .findFirst()
+                .orElseThrow()
+                .merchant();
+        acquirer.changeMerchants(
+                "close corner", List.of(RegistryChange.ofMerchant(first).setReference("corner-closed")));
+
+        assertThat(CLUSTER.runCommand(command).stderr()).contains("row 2", "is the account key of merchant " + first);
+        assertThat(acquirer.listMerchants()).noneMatch(entry -> "corner".equals(entry.reference()));
+
+        Files.writeString(file, "reference,merchant\ncorner," + createMerchant().merchant());
+        runJson(command);
+        assertThat(keysFile).content().doesNotContain(".key");
+    }
+
+    @Test
+    void importSendsItsRevocationsWhateverHappensToOtherRows() throws Exception {
+        RegistryEntry merchant = createMerchant();
+        String stolenKey = createTerminal(merchant, 7);
+        Path file = Files.writeString(
+                CLUSTER.createDirectory("stolen").resolve("tills.csv"),
+                "merchant,terminal_id,status\n%s,7,revoked\n%s,1,active\n"
+                        .formatted(merchant.merchant(), generateKey().getPublicKey()));
+
+        assertThat(CLUSTER.runCommand("acquirer", "import", file).stderr())
+                .contains(
+                        "not bound to this acquirer",
+                        "1 terminal revocations in rows 2 to 2: confirmed",
+                        "1 terminal changes in rows 3 to 3: not sent");
+        assertRevoked(stolenKey);
+    }
+
+    @Test
+    void revocationOfAnUnknownMerchantsKeyNeedsNoLedger() throws Exception {
+        SigningKey accountKey = generateKey();
+        PublicKey unbound = accountKey.getPublicKey();
+        String apiKey = new TokenAuthority(CLUSTER.getDeployment().readTokenSecret())
+                .issueTerminalCredential(unbound, 1)
+                .toApiKey();
+        Map<String, Object> revocation = Map.of("merchant", unbound, "terminal_id", 1, "status", "revoked");
+        postChanges(0, TERMINALS, "mistyped", revocation)
+                .requireError(409, "unknown_merchant", "terminals[0].merchant");
+        CLUSTER.getCluster().killNodes(CLUSTER.getDeployment().listNodes(Role.LEDGER));
+
+        postChanges(0, TERMINALS, "without ledger", revocation).requireSuccess();
+
+        assertRevoked(apiKey);
+        CLUSTER.getCluster().startAll(_ -> {});
+        RegistryEntry merchant = createMerchant(accountKey);
+        submitPayment(0, merchant.apiKey(), signPayment(CLUSTER.createFundedWallet(100), merchant.apiKey(), 10))
+                .requireSuccess();
+    }
+
+    @Test
+    void listedWebhookDoesNotRepeatItsSecret() throws Exception {
+        String apiKey = createMerchant().apiKey();
+        Map<String, Object> body = Map.of(
+                "webhook_id",
+                "orders",
+                "url",
+                CLUSTER.closeAfterTest(new WebhookReceiver(204)).getUrl());
+        assertThat(api.sendRequest(0, apiKey, "/v1/webhooks", body)
+                        .requireSuccess()
+                        .has("secret"))
+                .isTrue();
+
+        api.sendRequest(1, apiKey, "/v1/webhooks", null).requireSuccess();
+
+        assertThat(api.sendRequest(1, apiKey, "/v1/webhooks", body)
+                        .requireSuccess()
+                        .has("secret"))
+                .isFalse();
+        api.sendDeletion(0, apiKey, "/v1/webhooks/orders").requireSuccess();
+    }
+
+    @Test
     void invalidRequestNamesItsParameterAndChangesNothing() throws Exception {
         PublicKey merchant = createMerchant().merchant();
         Map<String, Object> valid = Map.of("merchant", merchant, "name", "changed");
@@ -126,14 +213,14 @@ class AcquirerApiTest {
         postChanges(0, MERCHANTS, "a", Map.of("merchant", merchant, "name", "a\0b"))
                 .requireError(400, "invalid_parameter", "merchants[0].name");
         postChanges(1, MERCHANTS, "a", valid, valid).requireError(400, "invalid_parameter", "merchants[1].merchant");
-        postChanges(2, MERCHANTS, "a", valid, Map.of("merchant", stranger.getPublicKey()))
+        postChanges(2, MERCHANTS, "b", valid, Map.of("merchant", stranger.getPublicKey()))
                 .requireError(409, "unknown_merchant", "merchants[1].merchant");
         postChanges(3, MERCHANTS, "a", valid, Map.of("merchant", stranger.getPublicKey(), "signature", "00".repeat(64)))
                 .requireError(400, "invalid_parameter", "merchants[1].signature");
-        postChanges(4, TERMINALS, "a", Map.of("merchant", stranger.getPublicKey(), "terminal_id", 1))
+        postChanges(4, TERMINALS, "c", Map.of("merchant", stranger.getPublicKey(), "terminal_id", 1))
                 .requireError(409, "unknown_merchant", "terminals[0].merchant");
         AcquirerInfo info = acquirer.getInfo();
-        assertThatThrownBy(() -> acquirer.changeMerchants("a", List.of(RegistryChange.ofNewMerchant(info, foreign))))
+        assertThatThrownBy(() -> acquirer.changeMerchants("d", List.of(RegistryChange.ofNewMerchant(info, foreign))))
                 .hasMessageContaining("bound to another acquirer");
 
         assertThat(acquirer.listMerchants()).noneMatch(entry -> "changed".equals(entry.name()));

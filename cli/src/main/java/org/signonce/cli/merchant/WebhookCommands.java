@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cli.common.CommandException;
+import org.signonce.cli.common.ExitCode;
 import org.signonce.cli.common.Output;
 import org.signonce.client.api.AcquirerClient;
 import org.signonce.client.api.ApiClient;
@@ -132,7 +134,15 @@ public final class WebhookCommands {
 
         void createWebhook(WebhookRegistry webhooks, Output output) throws InterruptedException {
             WebhookRegistry.WebhookStatus created = webhooks.createWebhook(webhookId, endpoint, maxBatchSize, cursor);
-            output.printResult(created, String.valueOf(created.secret()));
+            String secret = created.secret();
+            if (secret == null) {
+                throw new CommandException(
+                        ExitCode.REFUSED,
+                        "secret_unavailable",
+                        "webhook '%s' exists, and its secret is no longer shown; to get a new secret, create a webhook with another ID and --cursor %s, and delete this one"
+                                .formatted(webhookId, created.cursor()));
+            }
+            output.printResult(created, secret);
         }
     }
 

@@ -47,7 +47,7 @@ public final class WebhookRegistry {
         return createWebhook(webhookId, url, null, null);
     }
 
-    /** A null {@code cursor} starts with the ledger's current batch. An equal call returns the same webhook and secret. */
+    /** A null {@code cursor} starts with the ledger's current batch. An equal call returns the same webhook, but its secret only for 10 minutes, and until a list has shown the webhook. */
     public WebhookStatus createWebhook(
             String webhookId, URI url, @Nullable Integer maxBatchSize, @Nullable String cursor)
             throws InterruptedException {

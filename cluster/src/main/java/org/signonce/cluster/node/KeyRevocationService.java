@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.signonce.cluster.FileReloader;
 import org.signonce.cluster.StoredRevocations;
@@ -64,6 +65,7 @@ public final class KeyRevocationService {
     private final StoredRevocations store;
     private final IoQueue fileQueue;
     private final Set<Endpoint> awaitedPeers = new HashSet<>();
+    private BiConsumer<Endpoint, Consumer<Boolean>> tableMerger = (_, callback) -> callback.accept(false);
     private boolean hasPeerAnswered;
     private List<CredentialScope> revocations = List.of();
     private Hash digest = Hash.ZERO;
@@ -95,8 +97,13 @@ public final class KeyRevocationService {
         fetchPages(environment, gateway, knownDigest, new ArrayList<>(), callback);
     }
 
-    /** Only this first read of {@code files} throws for an invalid list. */
-    void start(TokenFiles files, List<Endpoint> peers) {
+    /**
+     * Only this first read of {@code files} throws for an invalid list.
+     *
+     * @param tableMerger merges a peer's table of the acquirer, and passes whether it has succeeded
+     */
+    void start(TokenFiles files, List<Endpoint> peers, BiConsumer<Endpoint, Consumer<Boolean>> tableMerger) {
+        this.tableMerger = tableMerger;
         List<CredentialScope> configured = files.readRevocations();
         Optional<List<CredentialScope>> stored = store.findList();
         storedCount = stored.map(List::size).orElse(-1);
@@ -139,18 +146,41 @@ public final class KeyRevocationService {
                 });
     }
 
+    /**
+     * A peer's list also counts the keys that requests of the acquirer's API have replaced. It is adopted only after the table with the
+     * records of those requests, or a repeated request would replace its key again.
+     */
     private void pollPeer(Endpoint peer) {
         fetchRevocations(environment, peer, digest, result -> {
-            if (result instanceof CallResult.Success<List<CredentialScope>>(List<CredentialScope> list)
-                    && (!list.isEmpty() || storedCount < 0 || authority.isAwaitingRevocations(SOURCE))) {
-                hasPeerAnswered = true;
-                adoptRevocations(list);
+            if (!(result instanceof CallResult.Success<List<CredentialScope>>(List<CredentialScope> list))) {
+                stopAwaitingPeer(peer);
+                schedulePoll(peer);
+            } else if (list.isEmpty()) {
+                finishPoll(peer, list);
+            } else {
+                tableMerger.accept(peer, isMerged -> {
+                    if (isMerged) {
+                        finishPoll(peer, list);
+                    } else {
+                        schedulePoll(peer);
+                    }
+                });
             }
-            stopAwaitingPeer(peer);
-            environment.schedule(
-                    authority.isAwaitingRevocations(SOURCE) ? FIRST_POLL_INTERVAL : POLL_INTERVAL,
-                    () -> pollPeer(peer));
         });
+    }
+
+    private void finishPoll(Endpoint peer, List<CredentialScope> list) {
+        if (!list.isEmpty() || storedCount < 0 || authority.isAwaitingRevocations(SOURCE)) {
+            hasPeerAnswered = true;
+            adoptRevocations(list);
+        }
+        stopAwaitingPeer(peer);
+        schedulePoll(peer);
+    }
+
+    private void schedulePoll(Endpoint peer) {
+        environment.schedule(
+                authority.isAwaitingRevocations(SOURCE) ? FIRST_POLL_INTERVAL : POLL_INTERVAL, () -> pollPeer(peer));
     }
 
     private void stopAwaitingPeer(Endpoint peer) {

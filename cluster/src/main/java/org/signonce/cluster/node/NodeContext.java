@@ -235,14 +235,16 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
                         settings, Objects.requireNonNull(reversalKey.get()).getPublicKey()));
         var revocations = new KeyRevocationService(
                 production, directory.parameters().networkId(), gateway.getTokenAuthority(), getDataDirectory());
+        InetSocketAddress address =
+                config.httpPort() == null ? null : new InetSocketAddress(getListenHost(), config.httpPort());
+        var node = new HttpGatewayNode(production, gateway, directory, address, revocations::adoptRevocations);
         revocations.start(
                 new TokenFiles(secretFile),
                 KeyRevocationService.listGateways(directory, identity.getOrganization()).stream()
                         .filter(peer -> !peer.equals(getEndpoint()))
-                        .toList());
-        InetSocketAddress address =
-                config.httpPort() == null ? null : new InetSocketAddress(getListenHost(), config.httpPort());
-        return new HttpGatewayNode(production, gateway, directory, address, revocations::adoptRevocations);
+                        .toList(),
+                node::mergeTable);
+        return node;
     }
 
     private <T> T readSettings(T defaults, Class<T> type) {

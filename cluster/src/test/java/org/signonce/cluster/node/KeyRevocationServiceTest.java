@@ -31,6 +31,8 @@ class KeyRevocationServiceTest {
     private final List<SimulatedMachine> machines =
             gateways.stream().map(simulation::addMachine).toList();
 
+    private boolean canMergeTables = true;
+
     @TempDir
     Path directory;
 
@@ -59,6 +61,22 @@ class KeyRevocationServiceTest {
         assertThat(authority.verify(credential)).isTrue();
     }
 
+    /** The count alone would make a repeated request replace the key again. */
+    @Test
+    void revocationOfAPeerArrivesOnlyWithItsTable() throws IOException {
+        canMergeTables = false;
+        startGateway(1, List.of(new CredentialScope(credential.merchant(), credential.terminalId())));
+        TokenAuthority authority = startGateway(0, List.of());
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(authority.verify(credential)).isTrue();
+        assertThat(authority.isAwaitingRevocations()).isTrue();
+
+        canMergeTables = true;
+        simulation.runUntil(() -> !authority.isAwaitingRevocations(), Duration.ofSeconds(3));
+
+        assertThat(authority.verify(credential)).isFalse();
+    }
+
     private TokenAuthority startGateway(int index, List<CredentialScope> revocations) throws IOException {
         Path dataDirectory = Files.createDirectories(directory.resolve(index + "/data"));
         TokenFiles files = TokenFiles.ofDirectory(dataDirectory.getParent());
@@ -69,7 +87,8 @@ class KeyRevocationServiceTest {
                         files,
                         gateways.stream()
                                 .filter(peer -> !peer.equals(gateways.get(index)))
-                                .toList());
+                                .toList(),
+                        (_, callback) -> callback.accept(canMergeTables));
         return authority;
     }
 }

@@ -19,6 +19,8 @@ import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.GatewayNode;
 import org.signonce.gateway.registry.AcquirerRegistry;
 import org.signonce.gateway.replication.AcquirerGroups;
+import org.signonce.gateway.replication.NameAssigner;
+import org.signonce.gateway.replication.RegistryDecider;
 import org.signonce.gateway.replication.TableReplicator;
 import org.signonce.gateway.table.VersionedTable;
 import org.signonce.gateway.webhook.DestinationPolicy;
@@ -94,28 +96,43 @@ final class AcquirerServices {
                         environment, ledger.getRouting().directory().parameters(), tokens, policy),
                 this::isAssigned);
         tokens.setAwaitingRevocations(TokenAuthority.RevocationSource.REGISTRY, true);
+        tokens.setLease(access.replicator()::hasLease);
         access.replicator().start(() -> {
             tokens.setAwaitingRevocations(TokenAuthority.RevocationSource.REGISTRY, false);
             environment.schedule(WEBHOOK_START_DELAY, dispatcher::pollPeriodically);
         });
     }
 
+    /** A lost lease leaves the gateway ready, because it still takes reversals. */
+    boolean isAwaitingRevocations() {
+        return tokens.isAwaitingRevocations() || access.replicator().isAwaitingFirstLease();
+    }
+
+    void mergeTable(Endpoint peer, Consumer<Boolean> callback) {
+        access.replicator().mergeTable(peer, callback);
+    }
+
     /** The acquirer's changes have a limit of their own, so that no reader can delay a revocation. */
     Router addRoutes(Router router, EventFeed feed, MerchantLimiter merchantLimiter) {
         var reads = new MerchantLimiter(MAX_REQUESTS, MAX_REQUESTS);
         var changes = new MerchantLimiter(MAX_REQUESTS, MAX_REQUESTS);
+        NameAssigner names = gateway.getPaymentIdHomes().getNameAssigner();
         var holders = new RegistryHandlers(
                 networkId,
                 access,
                 registry,
+                new RegistryDecider(environment, names, registry),
                 tokens,
                 new MerchantEnrollment(
                         ledger,
                         gateway::getReversalKey,
                         environment.getStorage().createIoQueue()),
                 merchant -> gateway.getMerchantRegistry().isRegistered(merchant, environment.getMonotonicMillis()));
-        var hooks = new WebhookHandlers(ledger, access, webhooks, tokens, policy);
+        var hooks = new WebhookHandlers(environment, ledger, access, names, webhooks, tokens, policy);
         String base = "/v1/acquirer";
+        // These requests check their key after a refresh of the table, so a revocation also works in a group that lacks
+        // two gateways.
+        router.exemptFromLease(base + "/merchants", base + "/terminals", base + "/key-revocations");
         return router.addAcquirerRoute(
                         HttpMethod.GET, base, EnumSet.allOf(AcquirerKey.Scope.class), this::prepareDescription)
                 .addAcquirerRoute(

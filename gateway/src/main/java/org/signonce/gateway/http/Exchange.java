@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Date;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.payment.PaymentOrigin;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
@@ -71,6 +72,8 @@ final class Exchange {
     private int admitPercent = AdvisedOutcomes.ADMIT_ALL;
     private boolean isStreaming;
     private boolean isHead;
+    private boolean isRead;
+    private BooleanSupplier isKeyValid = () -> true;
     private @Nullable String allowedMethods;
     private @Nullable String serverTiming;
     private HttpVersion requestVersion = HttpVersion.HTTP_1_1;
@@ -82,9 +85,20 @@ final class Exchange {
         this.keepsAlive = keepsAlive;
     }
 
-    void adaptToRequest(HttpRequest request) {
+    void adaptToRequest(HttpRequest request, BooleanSupplier isKeyValid) {
         isHead = request.method().equals(HttpMethod.HEAD);
+        isRead = isHead || request.method().equals(HttpMethod.GET);
         requestVersion = request.protocolVersion();
+        this.isKeyValid = isKeyValid;
+    }
+
+    /** Returns true, or sends an error if the request's API key has been revoked since its arrival. */
+    boolean checkKey() {
+        boolean isValid = isKeyValid.getAsBoolean();
+        if (!isValid) {
+            sendError(ApiError.UNAUTHENTICATED);
+        }
+        return isValid;
     }
 
     boolean isOpen() {
@@ -129,6 +143,9 @@ final class Exchange {
     }
 
     void sendBytes(int status, String contentType, byte[] body) {
+        if (isRead && status == HttpResponseStatus.OK.code() && !checkKey()) {
+            return;
+        }
         var response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
         HttpUtil.setContentLength(response, body.length);
@@ -152,9 +169,9 @@ final class Exchange {
         writeMessage(response, isHead ? this::endStream : () -> {});
     }
 
-    /** Runs {@code onWritten} in a later task, once the socket has taken the chunk. It never runs after a failure, or for HEAD. */
+    /** Runs {@code onWritten} in a later task, once the socket has taken the chunk. It never runs after a failure or a revocation, or for HEAD. */
     void sendChunk(byte[] chunk, Runnable onWritten) {
-        if (!isHead) {
+        if (!isHead && checkKey()) {
             writeMessage(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)), onWritten);
         }
     }

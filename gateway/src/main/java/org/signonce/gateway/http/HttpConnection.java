@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the requests of one connection and serves them one at a time. It authenticates a request before it buffers the
- * body, and stops reading while pipelined requests wait. TLS and the HTTP codec run on the channel's thread, whose
+ * body and again afterward, and stops reading while pipelined requests wait. TLS and the HTTP codec run on the channel's thread, whose
  * callbacks pass each message to the event loop.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
@@ -91,7 +91,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private record Input(HttpObject message, long arrivalNanos) {}
 
-    private record PartialRequest(ApiRequest request, Router.RequestHandler handler, ByteArrayOutputStream body) {}
+    private record PartialRequest(ApiRequest request, Router.Match route, ByteArrayOutputStream body) {}
 
     HttpConnection(Environment environment, HttpServer server, Channel channel, long id) {
         this.environment = environment;
@@ -263,8 +263,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
         var body = new ByteArrayOutputStream(0);
-        partial = new PartialRequest(
-                new ApiRequest(caller, head, uri, match.pathId(), body::toByteArray), match.handler(), body);
+        partial = new PartialRequest(new ApiRequest(caller, head, uri, match.pathId(), body::toByteArray), match, body);
         setTimeout(READ_TIMEOUT_MILLIS);
     }
 
@@ -293,9 +292,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 this,
                 arrivalNanos,
                 HttpUtil.isKeepAlive(current.request().head()));
-        exchange.adaptToRequest(current.request().head());
+        ApiCaller caller = current.request().caller();
+        exchange.adaptToRequest(current.request().head(), () -> server.isValid(caller));
         try {
-            Consumer<Exchange> action = current.handler().prepareAction(current.request());
+            server.requireAuthority(caller, current.route().needsLease());
+            Consumer<Exchange> action = current.route().handler().prepareAction(current.request());
             environment.execute(() -> action.accept(exchange));
         } catch (ApiException exception) {
             exchange.sendError(exception.getError());

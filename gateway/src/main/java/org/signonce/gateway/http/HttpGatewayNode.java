@@ -20,6 +20,7 @@ import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.production.ListenException;
 import org.signonce.runtime.production.ProductionEnvironment;
+import org.signonce.runtime.rpc.Endpoint;
 
 /** A gateway that also holds the acquirer's table, and serves the HTTP API that {@code docs/openapi.yaml} specifies. */
 public final class HttpGatewayNode implements Node {
@@ -38,6 +39,7 @@ public final class HttpGatewayNode implements Node {
     private final @Nullable InetSocketAddress address;
     private final Consumer<List<CredentialScope>> revocationListener;
     private volatile @Nullable ChannelFuture binding;
+    private @Nullable AcquirerServices acquirer;
 
     /**
      * @param address null for a gateway without the HTTP API
@@ -60,7 +62,7 @@ public final class HttpGatewayNode implements Node {
     public void start() {
         gateway.start();
         LedgerClient ledger = gateway.createLedgerClient(environment, LEDGER_RETRY_TIMEOUT);
-        var acquirer = new AcquirerServices(environment, gateway, ledger, revocationListener);
+        acquirer = new AcquirerServices(environment, gateway, ledger, revocationListener);
         acquirer.start();
         if (address == null) {
             return;
@@ -70,6 +72,15 @@ public final class HttpGatewayNode implements Node {
                     .bind(address, new WalletRelay(environment, directory));
         } catch (SSLException exception) {
             throw new ConfigException("cannot use the TLS identity for HTTP: " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Passes true once this gateway has merged all that the acquirer's table of {@code peer} had at the time of this call. */
+    public void mergeTable(Endpoint peer, Consumer<Boolean> callback) {
+        if (acquirer == null) {
+            callback.accept(false);
+        } else {
+            acquirer.mergeTable(peer, callback);
         }
     }
 
@@ -83,7 +94,7 @@ public final class HttpGatewayNode implements Node {
     @Override
     public @Nullable String findUnreadyReason() {
         String reason = gateway.findUnreadyReason();
-        return reason == null && gateway.getTokenAuthority().isAwaitingRevocations()
+        return reason == null && (acquirer == null || acquirer.isAwaitingRevocations())
                 ? "waiting for the revoked API keys: start another gateway"
                 : reason;
     }
@@ -120,6 +131,7 @@ public final class HttpGatewayNode implements Node {
                 .addRoute(HttpMethod.POST, "/v1/payments/{id}/refunds", payments::prepareRefund)
                 .addRoute(HttpMethod.POST, "/v1/reversals", payments::prepareReversal)
                 .addRoute(HttpMethod.POST, "/v1/reversal-batches", payments::prepareReversalBatch)
+                .exemptFromLease("/v1/reversals", "/v1/reversal-batches")
                 .addRoute(HttpMethod.GET, "/v1/offline-policy", deferred::preparePolicy)
                 .addRoute(HttpMethod.POST, "/v1/deferred-batches", deferred::prepareCollection)
                 .addRoute(HttpMethod.GET, "/v1/double-spends", deferred::prepareReports)

@@ -30,6 +30,8 @@ final class HttpServer {
     private static final int MAX_BUFFERED_BYTES_PER_MERCHANT = 8 << 20;
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
     private static final String BEARER_PREFIX = "Bearer ";
+    private static final ApiError NO_LEASE = ApiError.ofUnavailable(
+            "this gateway reaches no recovered peer of its group, and so may lack a revocation; try another gateway");
 
     private final ProductionEnvironment environment;
     private final TokenAuthority tokens;
@@ -73,12 +75,32 @@ final class HttpServer {
         if (tokens.isAwaitingRevocations()) {
             throw new ApiException(ApiError.ofRefusal(RefusalCode.UNAVAILABLE));
         }
-        ApiCaller caller = findCaller(authorization);
+        ApiCaller caller = parseCaller(authorization);
         if (caller == null) {
             throw new ApiException(ApiError.UNAUTHENTICATED);
         }
+        requireAuthority(caller, /* needsLease= */ false);
         environment.getInboundConnections().markIdentified(channel, /* isEvictable= */ true);
         return caller;
+    }
+
+    /** Throws {@link ApiException} unless the key of {@code caller} is valid now. */
+    void requireAuthority(ApiCaller caller, boolean needsLease) {
+        boolean isValid = isValid(caller);
+        // Without a lease, an invalid key may be the successor of one whose replacement has not arrived.
+        if ((needsLease || !isValid) && !tokens.hasLease()) {
+            throw new ApiException(NO_LEASE);
+        }
+        if (!isValid) {
+            throw new ApiException(ApiError.UNAUTHENTICATED);
+        }
+    }
+
+    boolean isValid(ApiCaller caller) {
+        return switch (caller) {
+            case ApiCaller.Merchant(GatewayCredential credential) -> tokens.verify(credential);
+            case ApiCaller.Acquirer(AcquirerKey key) -> tokens.verifyAcquirerKey(key);
+        };
     }
 
     MerchantLimiter getBodyByteLimiter() {
@@ -114,18 +136,15 @@ final class HttpServer {
         environment.schedule(SWEEP_INTERVAL, this::closeExpiredConnections);
     }
 
-    private @Nullable ApiCaller findCaller(@Nullable String authorization) {
+    private static @Nullable ApiCaller parseCaller(@Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             return null;
         }
         String apiKey = authorization.substring(BEARER_PREFIX.length());
         try {
-            if (apiKey.startsWith(AcquirerKey.TEXT_PREFIX)) {
-                AcquirerKey key = AcquirerKey.parseApiKey(apiKey);
-                return tokens.verifyAcquirerKey(key) ? new ApiCaller.Acquirer(key) : null;
-            }
-            GatewayCredential credential = GatewayCredential.parseApiKey(apiKey);
-            return tokens.verify(credential) ? new ApiCaller.Merchant(credential) : null;
+            return apiKey.startsWith(AcquirerKey.TEXT_PREFIX)
+                    ? new ApiCaller.Acquirer(AcquirerKey.parseApiKey(apiKey))
+                    : new ApiCaller.Merchant(GatewayCredential.parseApiKey(apiKey));
         } catch (IllegalArgumentException | DecodeException _) {
             return null;
         }

@@ -3,6 +3,7 @@ package org.signonce.gateway.http;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -10,11 +11,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.registry.AcquirerRegistry;
+import org.signonce.gateway.replication.RegistryDecider;
 import org.signonce.protocol.api.gateway.AcquirerKey;
 import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.config.Json;
 
 /**
  * Serves the acquirer's requests about its merchants, its terminals and their keys.
@@ -25,6 +28,7 @@ record RegistryHandlers(
         NetworkId networkId,
         TableAccess access,
         AcquirerRegistry registry,
+        RegistryDecider decider,
         TokenAuthority tokens,
         MerchantEnrollment enrollment,
         Predicate<PublicKey> isKnownMerchant) {
@@ -36,6 +40,19 @@ record RegistryHandlers(
             "an earlier request has this request_id and other content; nothing was changed",
             "request_id",
             false);
+
+    private static final ApiError REFERENCE_REUSED =
+            new ApiError(409, "reference_reused", "another merchant has this reference", "reference", false);
+    private static final ApiError EARLIER_REFUSAL = new ApiError(
+            409,
+            "unknown_merchant",
+            "an earlier attempt found an unbound account or a reference of another merchant",
+            "merchant",
+            false);
+
+    /** The table stores it as JSON. */
+    private record Refusal(
+            String code, String message, @Nullable String param) {}
 
     private record HolderView(
             PublicKey merchant,
@@ -68,8 +85,11 @@ record RegistryHandlers(
 
     Consumer<Exchange> prepareKeyRevocation(ApiRequest request) {
         String name = request.parseBody(List.of("name")).parseString("name", AcquirerKey::requireValidName);
-        return exchange ->
-                access.changeTable(exchange, () -> registry.revokeAcquirerKey(name), () -> Map.of("name", name));
+        return exchange -> access.changeTable(
+                exchange,
+                /* isRevocation= */ true,
+                () -> registry.revokeAcquirerKey(name),
+                () -> exchange.sendJson(Map.of("name", name)));
     }
 
     /** Runs off the event loop, and returns the step that continues on it. */
@@ -77,42 +97,100 @@ record RegistryHandlers(
         try {
             RegistryRequest parsed = RegistryRequest.parse(networkId, request, listName);
             String digest = parsed.computeDigest(networkId);
-            return () -> enrollment.bindMerchants(
-                    exchange, parsed, listUnknownMerchants(parsed), () -> applyRequest(exchange, parsed, digest));
+            return () -> access.refreshTable(exchange, () -> startRequest(exchange, parsed, digest));
         } catch (ApiException exception) {
             return () -> exchange.sendError(exception.getError());
         }
     }
 
+    /** A revocation during an outage can have listed an unbound account, so a consent counts for a listed one too. */
     private List<PublicKey> listUnknownMerchants(RegistryRequest request) {
         return request.changes().stream()
                 .map(change -> change.holder().merchant())
                 .distinct()
-                .filter(merchant -> !registry.containsHolder(new CredentialScope(merchant, null))
+                .filter(merchant -> (request.consents().containsKey(merchant)
+                                || !registry.containsHolder(new CredentialScope(merchant, null)))
                         && !isKnownMerchant.test(merchant))
                 .toList();
     }
 
-    private void applyRequest(Exchange exchange, RegistryRequest request, String digest) {
-        Runnable change = () -> {
-            String storedDigest = registry.findRequestDigest(request.requestId());
-            if (storedDigest == null) {
-                if (!request.isRevocation()) {
-                    access.requireCapacity();
-                }
-                registry.applyChanges(request.requestId(), digest, request.changes());
-            } else if (!storedDigest.equals(digest)) {
+    /** A repetition gets the recorded decision before any other check. */
+    private void startRequest(Exchange exchange, RegistryRequest request, String digest) {
+        AcquirerRegistry.RequestRecord record = registry.findRequest(request.requestId());
+        if (record != null) {
+            if (!record.digest().equals(digest)) {
                 throw new ApiException(ID_REUSED);
             }
-        };
-        access.changeTable(
+            access.publishTable(exchange, request.containsRevocation(), () -> sendDecision(exchange, request, digest));
+            return;
+        }
+        if (!request.isRevocation()) {
+            access.requireCapacity();
+        }
+        // No consent is submitted for a request that is already known to be refused.
+        ApiError referenceError = findReferenceError(request);
+        if (referenceError == null) {
+            enrollment.bindMerchants(
+                    exchange,
+                    request,
+                    listUnknownMerchants(request),
+                    refusal -> decideRequest(exchange, request, digest, refusal));
+        } else {
+            decideRequest(exchange, request, digest, referenceError);
+        }
+    }
+
+    private void decideRequest(
+            Exchange exchange, RegistryRequest request, String digest, @Nullable ApiError knownRefusal) {
+        ApiError error = knownRefusal != null ? knownRefusal : findReferenceError(request);
+        Consumer<Runnable> recordDecision = change -> access.changeTable(
                 exchange,
-                change,
-                () -> Map.of(
-                        request.listName(),
-                        request.changes().stream()
-                                .map(item -> createView(registry.getHolder(item.holder()), /* includesKey= */ true))
-                                .toList()));
+                request.containsRevocation(),
+                () -> {
+                    if (registry.findRequest(request.requestId()) == null) {
+                        change.run();
+                    }
+                },
+                () -> sendDecision(exchange, request, digest));
+        decider.decideRequest(request.requestId(), digest, request.changes(), error != null, verdict -> {
+            switch (verdict) {
+                case APPLY ->
+                    recordDecision.accept(() -> registry.applyChanges(request.requestId(), digest, request.changes()));
+                case REFUSE -> {
+                    ApiError cause = Objects.requireNonNullElse(error, EARLIER_REFUSAL);
+                    String refusal = Json.format(new Refusal(cause.code(), cause.message(), cause.param()));
+                    recordDecision.accept(() -> registry.recordRefusal(request.requestId(), digest, refusal));
+                }
+                case ID_REUSED -> exchange.sendError(ID_REUSED);
+                case UNDECIDED -> exchange.sendError(TableAccess.UNDECIDED);
+            }
+        });
+    }
+
+    private @Nullable ApiError findReferenceError(RegistryRequest request) {
+        AcquirerRegistry.Change conflict = registry.findReferenceConflict(request.changes());
+        return conflict == null ? null : request.qualifyError(conflict.holder().merchant(), REFERENCE_REUSED);
+    }
+
+    /** The answer has API keys, so a caller that was revoked during the publication does not get it. */
+    private void sendDecision(Exchange exchange, RegistryRequest request, String digest) {
+        if (!exchange.checkKey()) {
+            return;
+        }
+        AcquirerRegistry.RequestRecord record = Objects.requireNonNull(registry.findRequest(request.requestId()));
+        if (!record.digest().equals(digest)) {
+            exchange.sendError(ID_REUSED);
+        } else if (record.refusal() != null) {
+            Refusal refusal = Json.parse("refusal", record.refusal(), Refusal.class);
+            exchange.sendError(new ApiError(409, refusal.code(), refusal.message(), refusal.param(), false)
+                    .appendMessage("This request_id stays refused, so the corrected request needs a new one"));
+        } else {
+            exchange.sendJson(Map.of(
+                    request.listName(),
+                    request.changes().stream()
+                            .map(item -> createView(registry.getHolder(item.holder()), /* includesKey= */ true))
+                            .toList()));
+        }
     }
 
     private Consumer<Exchange> prepareList(

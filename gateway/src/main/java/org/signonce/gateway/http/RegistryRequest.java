@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.registry.AcquirerRegistry;
@@ -80,7 +82,19 @@ record RegistryRequest(
     }
 
     boolean isRevocation() {
-        return changes.stream().allMatch(change -> change.replacesKey() || Boolean.TRUE.equals(change.isRevoked()));
+        return changes.stream().allMatch(AcquirerRegistry.Change::isRevocation);
+    }
+
+    boolean containsRevocation() {
+        return changes.stream().anyMatch(AcquirerRegistry.Change::isRevocation);
+    }
+
+    /** Returns the merchants with an item that is no revocation. */
+    Set<PublicKey> listChangedMerchants() {
+        return changes.stream()
+                .filter(change -> !change.isRevocation())
+                .map(change -> change.holder().merchant())
+                .collect(Collectors.toSet());
     }
 
     /** It omits the consents, which a rotation of the reversal key changes. Gateways store it, so it must stay the same. */

@@ -3,6 +3,7 @@ package org.signonce.gateway.http;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ final class Router {
         Consumer<Exchange> prepareAction(ApiRequest request);
     }
 
-    record Match(RequestHandler handler, String pathId) {}
+    record Match(RequestHandler handler, String pathId, boolean needsLease) {}
 
     /** @param scopes of an acquirer's key, any of which admits it; empty for a merchant's route */
     private record Route(HttpMethod method, Pattern path, Set<AcquirerKey.Scope> scopes, RequestHandler handler) {
@@ -44,6 +45,7 @@ final class Router {
     }
 
     private final List<Route> routes = new ArrayList<>();
+    private final Set<String> leaseExemptPaths = new HashSet<>();
 
     /** {@code pathTemplate} may contain one {@code {id}} segment. */
     Router addRoute(HttpMethod method, String pathTemplate, RequestHandler handler) {
@@ -57,6 +59,12 @@ final class Router {
         return this;
     }
 
+    /** Serves a POST to one of {@code paths} even while the gateway has no {@linkplain TokenAuthority#hasLease lease}. */
+    Router exemptFromLease(String... paths) {
+        leaseExemptPaths.addAll(List.of(paths));
+        return this;
+    }
+
     /** Treats HEAD as GET, and an absolute-form {@code target} as its path. */
     Match matchRoute(ApiCaller caller, HttpMethod method, String target) {
         String path = target.startsWith("/") ? target : ORIGIN.matcher(target).replaceFirst("");
@@ -65,7 +73,10 @@ final class Router {
             Matcher matcher = route.path().matcher(path);
             if (route.method().equals(routedMethod) && matcher.matches()) {
                 route.requireAccess(caller);
-                return new Match(route.handler(), matcher.groupCount() == 0 ? "" : matcher.group(1));
+                return new Match(
+                        route.handler(),
+                        matcher.groupCount() == 0 ? "" : matcher.group(1),
+                        !method.equals(HttpMethod.POST) || !leaseExemptPaths.contains(path));
             }
         }
         String allowedMethods = routes.stream()

@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.feed.EventCursor;
+import org.signonce.gateway.replication.NameAssigner;
 import org.signonce.gateway.webhook.DestinationPolicy;
 import org.signonce.gateway.webhook.Webhook;
 import org.signonce.gateway.webhook.WebhookProgress;
@@ -17,10 +18,17 @@ import org.signonce.gateway.webhook.WebhookStore;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.AcquirerFeedQuery;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Environment;
 
 /** Creates, lists and deletes the webhooks of the caller, which is a merchant or the acquirer. */
 record WebhookHandlers(
-        LedgerClient ledger, TableAccess access, WebhookStore store, TokenAuthority tokens, DestinationPolicy policy) {
+        Environment environment,
+        LedgerClient ledger,
+        TableAccess access,
+        NameAssigner names,
+        WebhookStore store,
+        TokenAuthority tokens,
+        DestinationPolicy policy) {
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
     private static final int MAX_WEBHOOKS = 5;
     /** The table keeps a deleted webhook's ID for ever. */
@@ -29,6 +37,12 @@ record WebhookHandlers(
     private static final int DEFAULT_BATCH_SIZE = 50;
 
     private static final int MAX_MERCHANT_BATCH_SIZE = 250;
+    private static final ApiError ID_REUSED = new ApiError(
+            409,
+            "webhook_id_reused",
+            "a different or deleted webhook has this webhook_id; nothing was changed",
+            "webhook_id",
+            false);
 
     private record WebhookView(
             String webhookId,
@@ -61,25 +75,22 @@ record WebhookHandlers(
                     ? cursor
                     : EventCursor.createStartOfBatch(ledger.getRouting(), progress.getSealedHeight() + 1);
             var webhook = new Webhook(merchant, id, url, maxBatchSize, start);
-            access.changeTable(
-                    exchange,
-                    () -> addWebhook(webhook, /* hasOwnStart= */ cursor != null),
-                    () -> createView(
-                            Objects.requireNonNullElse(store.findWebhook(merchant, id), webhook),
-                            /* includesSecret= */ true));
+            access.refreshTable(exchange, () -> startCreation(exchange, webhook, /* hasOwnStart= */ cursor != null));
         });
     }
 
     Consumer<Exchange> prepareList(ApiRequest request) {
         PublicKey merchant = findMerchant(request);
         request.parseQuery();
-        return exchange -> access.readTable(
-                exchange,
-                () -> Map.of(
-                        "webhooks",
-                        store.listWebhooks(merchant).stream()
-                                .map(webhook -> createView(webhook, /* includesSecret= */ false))
-                                .toList()));
+        return exchange -> access.readTable(exchange, () -> {
+            List<Webhook> webhooks = store.listWebhooks(merchant);
+            store.recordListing(webhooks, environment.getWallMillis());
+            return Map.of(
+                    "webhooks",
+                    webhooks.stream()
+                            .map(webhook -> createView(webhook, /* includesSecret= */ false))
+                            .toList());
+        });
     }
 
     Consumer<Exchange> prepareDeletion(ApiRequest request) {
@@ -94,7 +105,8 @@ record WebhookHandlers(
                         new ApiError(404, "webhook_not_found", "no webhook of this API key has this ID", "id", false));
             }
         };
-        return exchange -> access.changeTable(exchange, deletion, () -> Map.of("webhook_id", id));
+        return exchange -> access.changeTable(
+                exchange, /* isRevocation= */ false, deletion, () -> exchange.sendJson(Map.of("webhook_id", id)));
     }
 
     private static @Nullable PublicKey findMerchant(ApiRequest request) {
@@ -108,31 +120,63 @@ record WebhookHandlers(
         return id;
     }
 
-    private void addWebhook(Webhook webhook, boolean hasOwnStart) {
+    private void startCreation(Exchange exchange, Webhook webhook, boolean hasOwnStart) {
+        Runnable change = () -> {
+            if (isNew(webhook, hasOwnStart)) {
+                store.addWebhook(webhook);
+            }
+        };
+        if (!isNew(webhook, hasOwnStart)) {
+            boolean includesSecret = store.isSecretRepeatable(webhook, environment.getWallMillis());
+            access.publishTable(
+                    exchange, /* isRevocation= */ false, () -> sendCreation(exchange, webhook, includesSecret));
+            return;
+        }
+        String content = webhook.url() + " " + webhook.maxBatchSize() + " " + (hasOwnStart ? webhook.start() : "");
+        names.assignName("webhook " + webhook.getKey(), content, result -> {
+            switch (result) {
+                case THIS_VALUE ->
+                    access.changeTable(
+                            exchange,
+                            /* isRevocation= */ false,
+                            change,
+                            () -> sendCreation(exchange, webhook, /* includesSecret= */ true));
+                case OTHER_VALUE -> exchange.sendError(ID_REUSED);
+                case UNDECIDED -> exchange.sendError(TableAccess.UNDECIDED);
+            }
+        });
+    }
+
+    private void sendCreation(Exchange exchange, Webhook requested, boolean includesSecret) {
+        Webhook webhook =
+                Objects.requireNonNullElse(store.findWebhook(requested.merchant(), requested.id()), requested);
+        if (exchange.checkKey()) {
+            exchange.sendJson(createView(webhook, includesSecret));
+        }
+    }
+
+    /** Returns false for a repetition, and throws {@link ApiException} if {@code webhook} can be neither created nor repeated. */
+    private boolean isNew(Webhook webhook, boolean hasOwnStart) {
         PublicKey merchant = webhook.merchant();
         Webhook stored = store.findWebhook(merchant, webhook.id());
         if (stored != null
                 && stored.url().toString().equals(webhook.url().toString())
                 && stored.maxBatchSize() == webhook.maxBatchSize()
                 && (!hasOwnStart || stored.start().equals(webhook.start()))) {
-            return;
+            return false;
         }
         if (stored != null || store.isDeleted(merchant, webhook.id())) {
-            throw new ApiException(new ApiError(
-                    409,
-                    "webhook_id_reused",
-                    "a different or deleted webhook has this webhook_id; nothing was changed",
-                    "webhook_id",
-                    false));
+            throw new ApiException(ID_REUSED);
         }
         access.requireCapacity();
-        if (store.listWebhooks(merchant).size() >= MAX_WEBHOOKS
-                || store.countUsedIds(merchant, MAX_USED_IDS) == MAX_USED_IDS) {
+        boolean hasUnusedId = store.countUsedIds(merchant, MAX_USED_IDS) < MAX_USED_IDS;
+        if (store.listWebhooks(merchant).size() >= MAX_WEBHOOKS || !hasUnusedId) {
             String message =
                     "an owner has at most %d webhooks at a time, and %d in all".formatted(MAX_WEBHOOKS, MAX_USED_IDS);
-            throw new ApiException(new ApiError(409, "limit_reached", message, null, false));
+            // The same request succeeds after a deletion.
+            throw new ApiException(new ApiError(409, "limit_reached", message, null, /* retryable= */ hasUnusedId));
         }
-        store.addWebhook(webhook);
+        return true;
     }
 
     private WebhookView createView(Webhook webhook, boolean includesSecret) {

@@ -90,7 +90,8 @@ public final class ReversalForwarder {
                 && forwardCount < MAX_FORWARDS
                 // The reversals of an overloaded lane's failed taps would keep it overloaded.
                 && (router.hasReadyMember(spend.partitionKey(), List.of()) || admission.isCongested())
-                && authorizer.checkPayee(reversal.request().credential(), spend) instanceof Validation.Valid;
+                && authorizer.checkPayeeWithoutLease(reversal.request().credential(), spend)
+                        instanceof Validation.Valid;
         return isForwarded ? router.selectMember(spend.partitionKey(), List.of()) : null;
     }
 

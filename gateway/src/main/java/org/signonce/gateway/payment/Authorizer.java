@@ -23,7 +23,7 @@ public final class Authorizer {
     }
 
     public boolean canAuthenticate() {
-        return !tokens.isAwaitingRevocations();
+        return !tokens.isAwaitingRevocations() && tokens.hasLease();
     }
 
     public boolean isAuthentic(GatewayCredential credential) {
@@ -32,7 +32,14 @@ public final class Authorizer {
 
     /** Allows the terminal that the spend's payment ID names, and that terminal's merchant. */
     public Validation checkPayee(GatewayCredential credential, Spend spend) {
-        Validation merchant = checkMerchant(credential, spend);
+        return canAuthenticate()
+                ? checkPayeeWithoutLease(credential, spend)
+                : Validation.ofRefusal(RefusalCode.UNAVAILABLE);
+    }
+
+    /** Like {@link #checkPayee}, for a reversal, which repays a shopper and so must not wait, or for a request that is already admitted. */
+    public Validation checkPayeeWithoutLease(GatewayCredential credential, Spend spend) {
+        Validation merchant = checkKey(credential, spend);
         return merchant instanceof Validation.Refused
                 ? merchant
                 : Validation.require(
@@ -43,11 +50,16 @@ public final class Authorizer {
 
     /** Allows the merchant that the spend pays, and each of its terminals. */
     public Validation checkMerchant(GatewayCredential credential, Spend spend) {
-        if (!canAuthenticate()) {
+        return canAuthenticate() ? checkKey(credential, spend) : Validation.ofRefusal(RefusalCode.UNAVAILABLE);
+    }
+
+    private Validation checkKey(GatewayCredential credential, Spend spend) {
+        if (tokens.isAwaitingRevocations()) {
             return Validation.ofRefusal(RefusalCode.UNAVAILABLE);
         }
         if (!isAuthentic(credential)) {
-            return Validation.ofRefusal(RefusalCode.UNAUTHENTICATED);
+            // Without a lease, this may be the successor of a key whose replacement has not arrived.
+            return Validation.ofRefusal(tokens.hasLease() ? RefusalCode.UNAUTHENTICATED : RefusalCode.UNAVAILABLE);
         }
         boolean isMerchantPaid = switch (spend.payee()) {
             case Payee.Account(PublicKey account) -> account.equals(credential.merchant());

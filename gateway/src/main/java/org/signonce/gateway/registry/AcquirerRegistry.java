@@ -2,6 +2,7 @@ package org.signonce.gateway.registry;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +38,11 @@ public final class AcquirerRegistry {
     private static final String KEY_VERSION = "key-version/";
 
     private static final String REVOKED_ACQUIRER_KEY = "revoked-acquirer-key/";
+    /** Its value is the digest, and for a refused request also a line break and the refusal. */
     private static final String REQUEST = "request/";
+
+    /** The entry's revision counts how often a merchant has lost the reference. */
+    private static final String REMOVED_REFERENCE = "removed-reference/";
 
     /**
      * A change of a merchant or a terminal, which also creates it. A null field stays as it is.
@@ -50,7 +55,14 @@ public final class AcquirerRegistry {
             @Nullable String name,
             @Nullable OptionalLong maxAmount,
             @Nullable Boolean isRevoked,
-            boolean replacesKey) {}
+            boolean replacesKey) {
+        public boolean isRevocation() {
+            return replacesKey || Boolean.TRUE.equals(isRevoked);
+        }
+    }
+
+    /** The decision on a request ID. {@code refusal} is null if the request was applied. */
+    public record RequestRecord(String digest, @Nullable String refusal) {}
 
     /** The state of a merchant or a terminal. An unset text is empty. */
     public record Holder(
@@ -65,6 +77,9 @@ public final class AcquirerRegistry {
     private final TokenAuthority tokens;
     private final MerchantRegistry merchants;
     private final Consumer<List<CredentialScope>> revocationListener;
+    private final Map<String, String> referencesByHolder = new HashMap<>();
+    /** Release 0.5.0 let merchants share a reference. */
+    private final Map<String, Integer> merchantCountsByReference = new HashMap<>();
 
     /** {@code revocationListener} must add its argument to the list of {@code tokens} before it returns. */
     public AcquirerRegistry(
@@ -105,9 +120,13 @@ public final class AcquirerRegistry {
         return listHolders(TERMINAL, merchant == null ? "" : merchant.toString(), after, limit);
     }
 
-    /** Returns the digest of the request that has used {@code requestId}, or null. */
-    public @Nullable String findRequestDigest(String requestId) {
-        return table.findValue(REQUEST + requestId);
+    public @Nullable RequestRecord findRequest(String requestId) {
+        String value = table.findValue(REQUEST + requestId);
+        if (value == null) {
+            return null;
+        }
+        String[] parts = value.split("\n", 2);
+        return new RequestRecord(parts[0], parts.length == 1 ? null : parts[1]);
     }
 
     /** Applies {@code changes} of distinct holders together with the record of their request. */
@@ -123,6 +142,10 @@ public final class AcquirerRegistry {
                 entries.putIfAbsent(getHolderKey(created), new TableEntry(getHolderKey(created), 0, 0, ""));
             }
             if (change.reference() != null) {
+                String oldReference = getText(getHolderKey(holder));
+                if (!oldReference.isEmpty() && !oldReference.equals(change.reference())) {
+                    setValue.accept(REMOVED_REFERENCE + oldReference, "");
+                }
                 setValue.accept(getHolderKey(holder), change.reference());
             }
             if (change.name() != null) {
@@ -144,6 +167,43 @@ public final class AcquirerRegistry {
             }
         }
         table.mergeEntries(entries.values());
+    }
+
+    public void recordRefusal(String requestId, String requestDigest, String refusal) {
+        table.mergeEntries(List.of(table.createEntry(REQUEST + requestId, requestDigest + "\n" + refusal)));
+    }
+
+    /** Returns the reference that {@code change} gives its merchant, or null if it removes or keeps the present one. */
+    public @Nullable String findNewReference(Change change) {
+        String reference = change.reference();
+        return reference == null || reference.isEmpty() || reference.equals(getText(getHolderKey(change.holder())))
+                ? null
+                : reference;
+    }
+
+    public long getRemovalCount(String reference) {
+        TableEntry entry = table.findEntry(REMOVED_REFERENCE + reference);
+        return entry == null ? 0 : entry.revision();
+    }
+
+    /** Returns the first of {@code changes} whose new reference would name two merchants after all of them, or null. */
+    public @Nullable Change findReferenceConflict(List<Change> changes) {
+        Map<String, Integer> countChanges = new HashMap<>();
+        for (Change change : changes) {
+            if (change.reference() != null) {
+                countChanges.merge(getText(getHolderKey(change.holder())), -1, Integer::sum);
+                countChanges.merge(change.reference(), 1, Integer::sum);
+            }
+        }
+        for (Change change : changes) {
+            String reference = findNewReference(change);
+            if (reference != null
+                    && merchantCountsByReference.getOrDefault(reference, 0) + countChanges.getOrDefault(reference, 0)
+                            > 1) {
+                return change;
+            }
+        }
+        return null;
     }
 
     public void revokeAcquirerKey(String name) {
@@ -179,12 +239,21 @@ public final class AcquirerRegistry {
         return Objects.requireNonNullElse(table.findValue(key), "");
     }
 
+    private void indexReference(String holder, String reference) {
+        String oldReference = referencesByHolder.put(holder, reference);
+        if (oldReference != null) {
+            merchantCountsByReference.computeIfPresent(oldReference, (_, count) -> count == 1 ? null : count - 1);
+        }
+        merchantCountsByReference.merge(reference, 1, Integer::sum);
+    }
+
     private void enforceEntries(List<TableEntry> entries) {
         List<CredentialScope> revocations = new ArrayList<>();
         for (TableEntry entry : entries) {
             int suffixStart = entry.key().indexOf('/') + 1;
             String suffix = entry.key().substring(suffixStart);
             switch (entry.key().substring(0, suffixStart)) {
+                case MERCHANT -> indexReference(suffix, entry.value());
                 case REVOKED -> tokens.setDisabled(parseHolder(suffix), Boolean.parseBoolean(entry.value()));
                 case KEY_VERSION ->
                     revocations.addAll(Collections.nCopies(Math.toIntExact(entry.revision()), parseHolder(suffix)));

@@ -24,6 +24,7 @@ public final class PaymentIdHomes {
     private final GatewayMonitor monitor;
     private final LayoutSwitch layoutSwitch;
     private final PaymentIdRouter router;
+    private final NameAssigner nameAssigner;
 
     public PaymentIdHomes(
             Environment environment,
@@ -43,6 +44,7 @@ public final class PaymentIdHomes {
         layoutSwitch = new LayoutSwitch(environment, groups, store, replica, member, monitor);
         router = new PaymentIdRouter(
                 environment, networkId, groups, fingerprints, store, member, monitor, transport, getWeightPercent);
+        nameAssigner = new NameAssigner(environment, networkId, router);
     }
 
     public void start() {
@@ -79,6 +81,10 @@ public final class PaymentIdHomes {
 
     public PaymentIdDecider getDecider() {
         return router;
+    }
+
+    public NameAssigner getNameAssigner() {
+        return nameAssigner;
     }
 
     /** Returns whether this member has copied and fsynced what its group has decided. */

@@ -22,6 +22,7 @@ import org.signonce.gateway.store.PaymentIdStore;
 import org.signonce.gateway.store.WriteLatency;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.PaymentIdHome;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Cancellable;
@@ -72,7 +73,8 @@ final class PaymentIdRouter implements PaymentIdDecider {
     private int openQueryCount;
 
     private final class Query {
-        final Spend spend;
+        final long key;
+        final long value;
         final long homeHash;
         final boolean assigns;
 
@@ -84,8 +86,27 @@ final class PaymentIdRouter implements PaymentIdDecider {
         boolean isFinished;
 
         Query(Spend spend, boolean assigns, int groupIndex, long deadlineMillis, Consumer<Decision> callback) {
-            this.spend = spend;
-            this.homeHash = PaymentIdHome.computeHash(networkId, spend.payee().key(), spend.paymentId());
+            this(
+                    fingerprints.computeKey(spend),
+                    fingerprints.computeValue(spend),
+                    PaymentIdHome.computeHash(networkId, spend.payee().key(), spend.paymentId()),
+                    assigns,
+                    groupIndex,
+                    deadlineMillis,
+                    callback);
+        }
+
+        Query(
+                long key,
+                long value,
+                long homeHash,
+                boolean assigns,
+                int groupIndex,
+                long deadlineMillis,
+                Consumer<Decision> callback) {
+            this.key = key;
+            this.value = value;
+            this.homeHash = homeHash;
             this.assigns = assigns;
             this.groupIndex = groupIndex;
             this.deadlineMillis = deadlineMillis;
@@ -169,6 +190,12 @@ final class PaymentIdRouter implements PaymentIdDecider {
     @Override
     public void inspectPaymentId(Spend spend, long deadlineMillis, Consumer<Decision> callback) {
         openQuery(new Query(spend, false, ownGroupIndex, deadlineMillis, callback));
+    }
+
+    /** Like {@link #decidePaymentId}, for a {@link NameAssigner}. The home hash 0 selects the first group in every layout. */
+    void decideName(Hash name, Hash value, long deadlineMillis, Consumer<Decision> callback) {
+        openQuery(new Query(
+                fingerprints.hashWords(name), fingerprints.hashWords(value) | 1, 0, true, 0, deadlineMillis, callback));
     }
 
     private void openQuery(Query query) {
@@ -300,9 +327,8 @@ final class PaymentIdRouter implements PaymentIdDecider {
             PaymentIdEntries entries = PaymentIdEntries.allocate(asked.size());
             for (int index = 0; index < asked.size(); index++) {
                 Query query = asked.get(index);
-                long value = query.assigns ? fingerprints.computeValue(query.spend) : ABSENT;
                 entries.setEntry(
-                        index, fingerprints.computeKey(query.spend), value, HomeSlots.computeSlot(query.homeHash));
+                        index, query.key, query.assigns ? query.value : ABSENT, HomeSlots.computeSlot(query.homeHash));
             }
             return entries;
         }
@@ -383,7 +409,7 @@ final class PaymentIdRouter implements PaymentIdDecider {
             for (int index = 0; index < asked.size(); index++) {
                 Query query = asked.get(index);
                 long value = reply.entries().getValue(index);
-                if (value == fingerprints.computeValue(query.spend)) {
+                if (value == query.value) {
                     query.finish(Decision.THIS_SPEND);
                 } else if (value != CONTESTED) {
                     Decision decision = value == ABSENT ? Decision.UNASSIGNED : Decision.OTHER_SPEND;

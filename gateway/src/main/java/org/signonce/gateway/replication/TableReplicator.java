@@ -29,6 +29,9 @@ import org.signonce.runtime.rpc.Endpoint;
  * the second needs two of every group. Both also wait for every other gateway that has answered its last call. A group then keeps the
  * change as it keeps a payment ID, because its recovery and hand-over copy this table too. See
  * journal/bugs/acquirer-table-missing-after-a-start.md.
+ *
+ * <p>A gateway that has missed a published change finds it at either peer of its group. So a complete pull from one of them is a <em>lease</em>,
+ * and the publication of a revocation waits until each gateway has it or has lost its lease.
  */
 public final class TableReplicator {
     private static final Duration PULL_TIMEOUT = Duration.ofSeconds(2);
@@ -36,6 +39,12 @@ public final class TableReplicator {
     private static final Duration COPY_TIMEOUT = Duration.ofSeconds(5);
     /** Each poll asks one peer, so the cost does not grow with the number of gateways. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** Counts from the moment at which the pull's last page was requested. */
+    private static final long LEASE_MILLIS = 3_000;
+
+    /** Exceeds {@link #LEASE_MILLIS} by an allowance for the drift of the clocks. */
+    private static final long LEASE_EXPIRY_MILLIS = 3_100;
 
     private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration STARTUP_RETRY_INTERVAL = Duration.ofMillis(100);
@@ -87,6 +96,7 @@ public final class TableReplicator {
     private final List<Peer> peers;
     private final long sessionId;
     private int pollIndex;
+    private long leaseEndMillis = Long.MIN_VALUE;
 
     public TableReplicator(Environment environment, VersionedTable table, PaymentIdHomes homes) {
         this.environment = environment;
@@ -127,6 +137,7 @@ public final class TableReplicator {
                         }));
         homes.attachTable((peer, requiresRecoveredPeer, callback) -> findPeer(peer)
                 .pullChanges(requiresRecoveredPeer, isPulled -> table.awaitDurable(() -> callback.accept(isPulled))));
+        peers.stream().filter(peer -> ownGroup.contains(peer.endpoint)).forEach(this::renewLeasePeriodically);
         // This round finds the gateways that time out while the group recovers, so that the next one does not wait for
         // them.
         pullFromAll(_ -> true, _ -> finishStart(onCopied));
@@ -134,17 +145,57 @@ public final class TableReplicator {
 
     /** Merges the peers' tables. Passes true if the result includes every change whose publication has succeeded. */
     public void refreshTable(Consumer<Boolean> callback) {
-        pullFromAll(sources -> containsMajority(groups, sources), callback);
+        long startMillis = environment.getMonotonicMillis();
+        // After a pause, the answers may be older than a revocation that no longer waits for this gateway.
+        pullFromAll(
+                sources -> containsMajority(groups, sources),
+                hasQuorum -> callback.accept(
+                        hasQuorum && (hasLease() || environment.getMonotonicMillis() < startMillis + LEASE_MILLIS)));
+    }
+
+    /** Returns whether this table has every revocation whose publication has succeeded. */
+    public boolean hasLease() {
+        return ownGroup.size() == 1 || environment.getMonotonicMillis() < leaseEndMillis;
+    }
+
+    public boolean isAwaitingFirstLease() {
+        return leaseEndMillis == Long.MIN_VALUE && !hasLease();
+    }
+
+    /** Passes true once all that {@code peer} had at the time of this call is merged. */
+    public void mergeTable(Endpoint peer, Consumer<Boolean> callback) {
+        findPeer(peer).pullChanges(false, callback);
     }
 
     /** Passes true once this gateway's table is durable on two gateways of every group, or on the only one. */
     public void publishChanges(Consumer<Boolean> callback) {
-        new Round(
-                        peers,
-                        true,
-                        holders -> groups.stream().allMatch(group -> isConfirmed(group, holders)),
-                        isPublished -> table.awaitDurable(() -> callback.accept(isPublished)))
-                .start(Peer::requestCopy);
+        startPublication(round -> callback.accept(round.hasQuorum()));
+    }
+
+    /** Like {@link #publishChanges}, and passes true only once every gateway has the table or has lost its lease. */
+    public void publishRevocations(Consumer<Boolean> callback) {
+        startPublication(round -> {
+            if (round.hasQuorum()
+                    && !round.successfulPeers.containsAll(
+                            peers.stream().map(peer -> peer.endpoint).toList())) {
+                long delayMillis = round.quorumMillis + LEASE_EXPIRY_MILLIS - environment.getMonotonicMillis();
+                environment.schedule(Duration.ofMillis(Math.max(0, delayMillis)), () -> callback.accept(true));
+            } else {
+                callback.accept(round.hasQuorum());
+            }
+        });
+    }
+
+    private void startPublication(Consumer<Round> callback) {
+        new Round(peers, true, holders -> groups.stream().allMatch(group -> isConfirmed(group, holders)))
+                .start(Peer::requestCopy, round -> table.awaitDurable(() -> callback.accept(round)));
+    }
+
+    private void renewLeasePeriodically(Peer peer) {
+        peer.pullChanges(
+                true,
+                isRenewed -> environment.schedule(
+                        isRenewed ? POLL_INTERVAL : STARTUP_RETRY_INTERVAL, () -> renewLeasePeriodically(peer)));
     }
 
     private void finishStart(Runnable onCopied) {
@@ -176,7 +227,8 @@ public final class TableReplicator {
                 List<Peer> members = peers.stream()
                         .filter(peer -> ownGroup.contains(peer.endpoint))
                         .toList();
-                new Round(members, false, holders -> isConfirmed(ownGroup, holders), callback).start(Peer::requestCopy);
+                new Round(members, false, holders -> isConfirmed(ownGroup, holders))
+                        .start(Peer::requestCopy, round -> callback.accept(round.hasQuorum()));
             }
         });
     }
@@ -195,7 +247,10 @@ public final class TableReplicator {
 
     /** Merges the table of every peer that answers. {@code isQuorum} receives those that have recovered. */
     private void pullFromAll(Predicate<Set<Endpoint>> isQuorum, Consumer<Boolean> callback) {
-        new Round(peers, true, isQuorum, callback).start((peer, onResult) -> peer.pullChanges(true, onResult));
+        new Round(peers, true, isQuorum)
+                .start(
+                        (peer, onResult) -> peer.pullChanges(true, onResult),
+                        round -> callback.accept(round.hasQuorum()));
     }
 
     private void pollPeriodically() {
@@ -214,23 +269,28 @@ public final class TableReplicator {
                 .orElseGet(() -> new Peer(endpoint));
     }
 
-    private static final class Round {
+    private final class Round {
         private final List<Peer> pendingPeers;
         private final Set<Endpoint> successfulPeers = new HashSet<>();
         private final boolean awaitsAllPeers;
         private final Predicate<Set<Endpoint>> isQuorum;
-        private final Consumer<Boolean> callback;
+        private Consumer<Round> callback = _ -> {};
+        private long quorumMillis = Long.MAX_VALUE;
         private boolean isFinished;
 
         /** @param awaitsAllPeers whether the round also waits, after the quorum, for the peers whose last call has not timed out */
-        Round(List<Peer> peers, boolean awaitsAllPeers, Predicate<Set<Endpoint>> isQuorum, Consumer<Boolean> callback) {
+        Round(List<Peer> peers, boolean awaitsAllPeers, Predicate<Set<Endpoint>> isQuorum) {
             pendingPeers = new ArrayList<>(peers);
             this.awaitsAllPeers = awaitsAllPeers;
             this.isQuorum = isQuorum;
-            this.callback = callback;
         }
 
-        void start(BiConsumer<Peer, Consumer<Boolean>> step) {
+        boolean hasQuorum() {
+            return quorumMillis != Long.MAX_VALUE;
+        }
+
+        void start(BiConsumer<Peer, Consumer<Boolean>> step, Consumer<Round> onFinished) {
+            callback = onFinished;
             finishIfDecided();
             List.copyOf(pendingPeers).forEach(peer -> step.accept(peer, isSuccess -> recordResult(peer, isSuccess)));
         }
@@ -244,11 +304,13 @@ public final class TableReplicator {
         }
 
         private void finishIfDecided() {
-            boolean hasQuorum = isQuorum.test(successfulPeers);
+            if (!isFinished && !hasQuorum() && isQuorum.test(successfulPeers)) {
+                quorumMillis = environment.getMonotonicMillis();
+            }
             if (!isFinished
-                    && pendingPeers.stream().allMatch(peer -> hasQuorum && (peer.hasTimedOut || !awaitsAllPeers))) {
+                    && pendingPeers.stream().allMatch(peer -> hasQuorum() && (peer.hasTimedOut || !awaitsAllPeers))) {
                 isFinished = true;
-                callback.accept(hasQuorum);
+                callback.accept(this);
             }
         }
     }
@@ -298,6 +360,7 @@ public final class TableReplicator {
         }
 
         private void pullPage(Consumer<Boolean> callback) {
+            long startMillis = environment.getMonotonicMillis();
             environment.getNetwork().call(endpoint, GET_CHANGES, position, PULL_TIMEOUT, result -> {
                 recordTimeout(result);
                 if (!(result instanceof CallResult.Success<Page>(Page page))) {
@@ -316,6 +379,9 @@ public final class TableReplicator {
                 } else {
                     table.mergeEntries(unmergedByKey.values());
                     unmergedByKey.clear();
+                    if (isRecovered && ownGroup.contains(endpoint)) {
+                        leaseEndMillis = Math.max(leaseEndMillis, startMillis + LEASE_MILLIS);
+                    }
                     callback.accept(true);
                 }
             });

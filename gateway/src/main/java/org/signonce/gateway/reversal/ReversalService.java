@@ -94,7 +94,7 @@ public final class ReversalService {
             NamedReversal named = reversals.get(index);
             ReversalRequest request = named.request();
             Validation validation = named.matchesSpend()
-                    ? dependencies.authorizer.checkPayee(
+                    ? dependencies.authorizer.checkPayeeWithoutLease(
                             request.credential(), request.signedSpend().spend())
                     : Validation.ofRefusal(RefusalCode.WRONG_PAYMENT_ID);
             if (validation instanceof Validation.Refused(RefusalCode code)) {

@@ -102,7 +102,8 @@ public final class SettlementService {
 
     /**
      * Asks the ledger whether {@code spend} has a refund with {@code refundId}, by ordering one that exceeds the price. The outcome is
-     * always a refusal: {@code REFUND_ID_REUSED} if that refund exists, and {@code REFUND_LIMIT_EXCEEDED} if it does not.
+     * always a refusal: {@code REFUND_ID_REUSED} if that refund exists, and {@code REFUND_LIMIT_EXCEEDED} if it does not. The latter
+     * uses up the ID, so probe only one that no new refund may have.
      */
     public void probeRefundId(
             GatewayCredential credential, Spend spend, long refundId, Consumer<SettlementOutcome> callback) {
@@ -187,7 +188,7 @@ public final class SettlementService {
     }
 
     public boolean isVisible(GatewayCredential credential, Spend spend) {
-        return !(authorizer.checkPayee(credential, spend) instanceof Validation.Refused);
+        return !(authorizer.checkPayeeWithoutLease(credential, spend) instanceof Validation.Refused);
     }
 
     public static SettlementOutcome translateDetails(Spend spend, SpendDetails details) {

@@ -20,7 +20,12 @@ public record Fingerprints(long seed) {
 
     /** Identifies {@code spend}. The result is odd. */
     public long computeValue(Spend spend) {
-        return mix(mix(seed, spend.id().word0()), spend.id().word1()) | 1;
+        return hashWords(spend.id()) | 1;
+    }
+
+    /** Returns the key of a name that is no payment ID, or, with the lowest bit set, a value. */
+    public long hashWords(Hash hash) {
+        return mix(mix(seed, hash.word0()), hash.word1());
     }
 
     /** Omits the seed. */

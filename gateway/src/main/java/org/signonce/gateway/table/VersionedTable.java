@@ -136,7 +136,7 @@ public final class VersionedTable {
         return new Changes(rows.stream().map(Row::entry).toList(), endSequence, endSequence < lastSequence);
     }
 
-    private @Nullable TableEntry findEntry(String key) {
+    public @Nullable TableEntry findEntry(String key) {
         Row row = rowsByKey.get(key);
         return row == null ? null : row.entry();
     }

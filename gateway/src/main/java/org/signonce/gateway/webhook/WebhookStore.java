@@ -23,6 +23,10 @@ public final class WebhookStore {
 
     private static final String DELETION = "webhook-deleted/";
     private static final String PROGRESS = "webhook-progress/";
+    private static final String LISTING = "webhook-listed/";
+
+    /** Covers the retries of a creation whose answer was lost. */
+    private static final long SECRET_PERIOD_MILLIS = 600_000;
 
     private record Definition(@Nullable String merchant, String id, String url, int maxBatchSize, String start) {}
 
@@ -69,6 +73,21 @@ public final class WebhookStore {
 
     public void deleteWebhook(Webhook webhook) {
         table.mergeEntries(List.of(table.createEntry(DELETION + webhook.getKey(), "")));
+    }
+
+    /** Returns whether a repeated creation gets the secret. Whoever holds the API key can copy the request from a list, or guess it in time. */
+    public boolean isSecretRepeatable(Webhook webhook, long wallMillis) {
+        TableEntry definition = Objects.requireNonNull(table.findEntry(DEFINITION + webhook.getKey()));
+        return wallMillis < definition.wallMillis() + SECRET_PERIOD_MILLIS
+                && table.findValue(LISTING + webhook.getKey()) == null;
+    }
+
+    /** Ends the period in which the secrets of {@code webhooks} are repeatable. */
+    public void recordListing(List<Webhook> webhooks, long wallMillis) {
+        table.mergeEntries(webhooks.stream()
+                .filter(webhook -> isSecretRepeatable(webhook, wallMillis))
+                .map(webhook -> new TableEntry(LISTING + webhook.getKey(), 0, 0, ""))
+                .toList());
     }
 
     public WebhookProgress getProgress(Webhook webhook) {

@@ -25,7 +25,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.TestNetwork;
+import org.signonce.protocol.api.gateway.CredentialScope;
+import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.production.ProductionEnvironment;
@@ -67,6 +72,17 @@ class HttpConnectionTest {
                     exchange.startStream("text/plain");
                     exchange.sendChunk("x".repeat(REPORT_BYTES).getBytes(US_ASCII), exchange::endStream);
                 }));
+        router.addRoute(HttpMethod.POST, "/{id}", _ -> exchange -> exchange.sendJson(List.of()))
+                .exemptFromLease("/reversals");
+        router.addRoute(HttpMethod.GET, "/revoking/{id}", request -> exchange -> {
+            revokeKey();
+            if (request.pathId().equals("stream")) {
+                exchange.startStream("text/plain");
+                exchange.sendChunk(Exchange.encodeJson("secret"), exchange::endStream);
+            } else {
+                exchange.sendJson("secret");
+            }
+        });
         var server = new HttpServer(environment, tokens, router);
         var shiftedEnvironment = (Environment) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
@@ -199,6 +215,48 @@ class HttpConnectionTest {
                 .contains("connection: close")
                 .doesNotContain("chunked");
         assertThat(reader.lines()).containsExactly("[9007199254740991,\"9007199254740993\"]");
+    }
+
+    @Test
+    void keyThatIsRevokedBetweenHeadAndBodyIsRefused() throws IOException {
+        sendHead("POST /change HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1");
+        assertThat(readHead()).startsWith("http/1.1 100");
+        environment.runOnLoop(this::revokeKey);
+
+        socket.getOutputStream().write('x');
+
+        assertThat(readHead()).startsWith("http/1.1 401");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"page", "stream"})
+    void keyThatIsRevokedDuringAReadGetsNoData(String kind) throws IOException {
+        sendHead("GET /revoking/" + kind + " HTTP/1.0");
+
+        assertThat(reader.lines()).isNotEmpty().noneMatch(line -> line.contains("secret"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GET /reversals, false, 503",
+        "POST /change, false, 503",
+        "POST /reversals, false, 200",
+        "POST /reversals, true, 503"
+    })
+    void gatewayWithoutALeaseOnlyTakesReversals(String request, boolean isKeyInvalid, int status) throws IOException {
+        environment.runOnLoop(() -> tokens.setLease(() -> false));
+        if (isKeyInvalid) {
+            environment.runOnLoop(this::revokeKey);
+        }
+
+        sendHead(request + " HTTP/1.0");
+
+        assertThat(readHead()).startsWith("http/1.1 " + status);
+    }
+
+    private void revokeKey() {
+        tokens.setRevocations(List.of(
+                new CredentialScope(GatewayCredential.parseApiKey(apiKey).merchant(), 1L)));
     }
 
     private void beginReport() throws Exception {

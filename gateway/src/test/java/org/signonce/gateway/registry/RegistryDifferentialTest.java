@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -27,6 +29,7 @@ import org.signonce.gateway.SourceMutant;
 import org.signonce.gateway.replication.AcquirerGroups;
 import org.signonce.gateway.replication.PaymentIdHomes;
 import org.signonce.gateway.replication.PeerTransport;
+import org.signonce.gateway.replication.RegistryDecider;
 import org.signonce.gateway.replication.TableReplicator;
 import org.signonce.gateway.store.Fingerprints;
 import org.signonce.gateway.store.PaymentIdLimits;
@@ -65,6 +68,7 @@ class RegistryDifferentialTest {
         final PaymentIdHomes homes;
         final TableReplicator replicator;
         final AcquirerRegistry registry;
+        final RegistryDecider decider;
         final VersionedTable table;
         boolean isReady;
 
@@ -91,6 +95,7 @@ class RegistryDifferentialTest {
                     new PeerTransport(environment.getNetwork()),
                     _ -> GatewayWeight.FULL_PERCENT);
             homes.start();
+            decider = new RegistryDecider(environment, homes.getNameAssigner(), registry);
             replicator = new TableReplicator(environment, table, homes);
             replicator.start(() -> isReady = true);
         }
@@ -252,6 +257,146 @@ class RegistryDifferentialTest {
     }
 
     @Test
+    void gatewayWithALeaseHasEveryConfirmedRevocation() {
+        for (long seed = 1; seed <= 4; seed++) {
+            new RegistryDifferentialTest().revokeKeysWhileGatewaysAreSilent(seed);
+        }
+    }
+
+    /** The silent gateways are cut off, paused, or only unable to read tables, and resume at a random time around the confirmation. */
+    private void revokeKeysWhileGatewaysAreSilent(long seed) {
+        startGateways(seed, seed % 2 == 0 ? 6 : 3);
+        for (int step = 0; step < 12; step++) {
+            List<Endpoint> silent = listGroups().stream()
+                    .map(group -> group.get(random.nextInt(3)))
+                    .toList();
+            Gateway coordinator = gateways.get(endpoints.stream()
+                    .filter(endpoint -> !silent.contains(endpoint))
+                    .findFirst()
+                    .orElseThrow());
+            Cancellable fault = startSilence(silent, step % 3);
+            simulation.runFor(Duration.ofMillis(random.nextInt(3_000)));
+            var request = new Request(
+                    "revocation " + step,
+                    List.of(new AcquirerRegistry.Change(
+                            new CredentialScope(merchantKeys.getFirst(), 1L), null, null, null, null, true)));
+            addToModel(request);
+            assertThat(simulation.await(coordinator.replicator::refreshTable)).isTrue();
+            coordinator.registry.applyChanges(request.id(), "digest", request.changes());
+            assertThat(simulation.await(coordinator.replicator::publishRevocations))
+                    .isTrue();
+
+            fault.cancel();
+            for (int millis = 0; millis < 3_000; millis += 5) {
+                for (Endpoint endpoint : endpoints) {
+                    if (gateways.get(endpoint).replicator.hasLease()) {
+                        assertMatchesModel(endpoint);
+                    } else {
+                        assertThat(silent).contains(endpoint);
+                    }
+                }
+                simulation.runFor(Duration.ofMillis(5));
+            }
+            healAndAwaitRecovery();
+            assertThat(gateways.values()).allMatch(gateway -> gateway.replicator.hasLease());
+        }
+    }
+
+    private Cancellable startSilence(List<Endpoint> silent, int kind) {
+        if (kind == 0) {
+            simulation.getNetwork().isolate(silent);
+            return simulation.getNetwork()::heal;
+        } else if (kind == 1) {
+            silent.forEach(endpoint -> simulation.getMachines().get(endpoint).pause());
+            return () -> silent.forEach(
+                    endpoint -> simulation.getMachines().get(endpoint).resume());
+        }
+        return simulation
+                .getNetwork()
+                .dropMessages(message -> message.isRequest()
+                        && silent.contains(message.source())
+                        && message.hasMethod(TableReplicator.GET_CHANGES));
+    }
+
+    @Test
+    void onlyAPeerOfTheOwnGroupGrantsTheLease() {
+        startGateways(1, 6);
+        endpoints.subList(0, 2).forEach(this::stopGateway);
+        stopGateway(endpoints.get(3));
+        simulation.runFor(Duration.ofSeconds(4));
+
+        for (int step = 0; step < 1_000; step++) {
+            assertThat(Stream.of(2, 4, 5)
+                            .map(index -> gateways.get(endpoints.get(index))
+                                    .replicator
+                                    .hasLease()))
+                    .as("the lease differs from the model")
+                    .containsExactly(false, true, true);
+            simulation.runFor(Duration.ofMillis(10));
+        }
+    }
+
+    /** Each round sends attempts that compete for an ID, an outcome or a reference to two gateways, at nearly the same time. */
+    @Test
+    void competingAttemptsAgree() {
+        startGateways(1, 6);
+        simulation
+                .getMachines()
+                .values()
+                .forEach(machine -> machine.setWallClockOffset(Duration.ofSeconds(random.nextInt(-25, 25))));
+        Set<RegistryDecider.Verdict> seen = EnumSet.noneOf(RegistryDecider.Verdict.class);
+        for (int round = 0; round < 90; round++) {
+            int kind = round % 3;
+            List<RegistryDecider.Verdict> verdicts = new ArrayList<>();
+            for (int index = 0; index < 2; index++) {
+                var change = new AcquirerRegistry.Change(
+                        new CredentialScope(merchantKeys.get(kind == 1 ? 0 : index), null),
+                        kind == 2 ? "shop-" + round : null,
+                        "name",
+                        null,
+                        null,
+                        false);
+                gateways.get(endpoints.get(random.nextInt(endpoints.size())))
+                        .decider
+                        .decideRequest(
+                                round + (kind == 2 ? "-" + index : ""),
+                                change.toString(),
+                                List.of(change),
+                                kind == 1 && index == round % 2,
+                                verdicts::add);
+                simulation.runFor(Duration.ofMillis(random.nextInt(2)));
+            }
+            simulation.runUntil(() -> verdicts.size() == 2, Duration.ofSeconds(10));
+            seen.addAll(verdicts);
+            simulation.runFor(Duration.ofSeconds(4));
+
+            int appliedCount = Collections.frequency(verdicts, RegistryDecider.Verdict.APPLY);
+            assertThat(
+                            kind == 1
+                                    ? appliedCount > 0 && verdicts.contains(RegistryDecider.Verdict.REFUSE)
+                                    : appliedCount > 1)
+                    .as("round %d with %s differs from the model", round, verdicts)
+                    .isFalse();
+        }
+        assertThat(seen).containsExactlyInAnyOrder(RegistryDecider.Verdict.values());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, APPLY", "false, UNDECIDED"})
+    void onlyARevocationAppliesWithoutItsHome(boolean replacesKey, RegistryDecider.Verdict expected) {
+        startGateways(1, 6);
+        endpoints.subList(0, 3).forEach(this::stopGateway);
+        var change = new AcquirerRegistry.Change(
+                new CredentialScope(merchantKeys.getFirst(), null), "shop", null, null, null, replacesKey);
+
+        RegistryDecider.Verdict verdict = simulation.await(callback -> gateways.get(endpoints.getLast())
+                .decider
+                .decideRequest("id", "digest", List.of(change), false, callback));
+
+        assertThat(verdict).isEqualTo(expected);
+    }
+
+    @Test
     void compactionAndRepairKeepEveryEntry() {
         startGateways(1, 3);
         Endpoint endpoint = endpoints.getFirst();
@@ -279,6 +424,11 @@ class RegistryDifferentialTest {
                 "table/VersionedTable.java|log.append(RECORD_CODEC.encode(part));|{}|runThreeSeeds",
                 "replication/TableReplicator.java|!homes.isRecovered()|false|gatewaysDoNotStartWhileOneHolderIsDownAndTheOtherHasLostItsDisk",
                 "replication/TableReplicator.java|!homes.isNewGroup()|true|newGroupStartsOnlyWithTheChangesOfAnOlderOne",
+                "replication/TableReplicator.java|LEASE_EXPIRY_MILLIS = 3_100|LEASE_EXPIRY_MILLIS = 0|gatewayWithALeaseHasEveryConfirmedRevocation",
+                "replication/TableReplicator.java|isRecovered && ownGroup.contains(endpoint)|isRecovered|onlyAPeerOfTheOwnGroupGrantsTheLease",
+                "replication/RegistryDecider.java|isRefused ? List.of() : changes|List.of()|competingAttemptsAgree",
+                "replication/RegistryDecider.java|idName, digest,|idName, \"\",|competingAttemptsAgree",
+                "replication/RegistryDecider.java|isRefused == isFirstFinding|isRefused|competingAttemptsAgree",
                 "replication/PaymentIdHomes.java|replica.attachTable(table);|{}|restartFromHolderThatCannotReadTables",
                 "replication/PaymentIdHomes.java|replica.mayDecideWith(groups.getMembership().members().indexOf(peer))|true|boundGatewayConfirmsOnlyWithItsHolder"
             })
@@ -492,7 +642,7 @@ class RegistryDifferentialTest {
         if (!simulation.await(gateway.replicator::refreshTable)) {
             return false;
         }
-        if (gateway.registry.findRequestDigest(request.id()) == null) {
+        if (gateway.registry.findRequest(request.id()) == null) {
             gateway.registry.applyChanges(request.id(), "digest", request.changes());
         }
         return simulation.await(gateway.replicator::publishChanges);

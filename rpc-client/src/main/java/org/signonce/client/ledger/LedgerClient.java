@@ -429,7 +429,12 @@ public final class LedgerClient {
 
     /** Fails with {@code NOT_FOUND} unless {@code key} is an acquirer's identity key or one of its reversal keys. */
     public void getAcquirer(PublicKey key, Consumer<CallResult<AcquirerStatus>> callback) {
-        caller.call(LedgerRouting.COORDINATOR_PARTITION, LedgerMethods.GET_ACQUIRER, key, callback);
+        getAcquirer(LedgerRouting.COORDINATOR_PARTITION, key, callback);
+    }
+
+    /** A {@code partition} other than 0 learns of a change at the end of its batch. */
+    public void getAcquirer(int partition, PublicKey key, Consumer<CallResult<AcquirerStatus>> callback) {
+        caller.call(partition, LedgerMethods.GET_ACQUIRER, key, callback);
     }
 
     public void getEarlyReversals(

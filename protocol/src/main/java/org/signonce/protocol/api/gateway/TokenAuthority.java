@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import javax.crypto.Mac;
@@ -37,6 +38,7 @@ public final class TokenAuthority {
     private final Set<RevocationSource> awaitedSources = EnumSet.noneOf(RevocationSource.class);
     private final ByteWriter message = new ByteWriter();
     private Map<CredentialScope, Long> revocationCounts = Map.of();
+    private BooleanSupplier lease = () -> true;
 
     /** A kind of stored revocations, which a starting gateway must copy from its peers. */
     public enum RevocationSource {
@@ -77,6 +79,15 @@ public final class TokenAuthority {
 
     public void setAwaitingRevocations(RevocationSource source, boolean isAwaiting) {
         setMembership(awaitedSources, source, isAwaiting);
+    }
+
+    public void setLease(BooleanSupplier lease) {
+        this.lease = lease;
+    }
+
+    /** Returns false if a confirmed revocation may be missing. {@link #verify} must then only admit reversals, and refuse nobody finally. */
+    public boolean hasLease() {
+        return lease.getAsBoolean();
     }
 
     public long getRevocationCount(CredentialScope scope) {
