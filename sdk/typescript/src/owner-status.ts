@@ -24,6 +24,9 @@ export type OwnerStatus = {
   uncoveredAmount: bigint;
 };
 
+/** The creation heights of an owner's locks that the ledger recalls. It outlasts an unfreeze. */
+export type LockRestriction = { owner: Hex; minHeight: bigint; maxHeight: bigint; expiryTimeMillis: bigint };
+
 export const NO_RESTRICTION: Restriction = { isFrozen: false, complianceHeight: 0n, newOwner: undefined };
 
 export const restrictionCodec = transform(
@@ -31,6 +34,13 @@ export const restrictionCodec = transform(
   (fields): Restriction => ({ isFrozen: fields.complianceHeight > 0n, ...fields }),
   (restriction) => restriction,
 );
+
+export const lockRestrictionCodec = struct<LockRestriction>({
+  owner: keyCodec,
+  minHeight: varint,
+  maxHeight: varint,
+  expiryTimeMillis: varint,
+});
 
 export const ownerStatusCodec = struct<OwnerStatus>({
   owner: keyCodec,
@@ -49,9 +59,12 @@ export function isRestricted({ isFrozen, newOwner }: Restriction): boolean {
 /** Returns whether the ledger recalls the lock with `proof`. A lock without one is new, so a freeze covers it. */
 export function coversLock(
   { isFrozen, complianceHeight, newOwner }: Restriction,
+  lockRestriction: LockRestriction | undefined,
   proof: LockProof | undefined,
 ): boolean {
   if (newOwner !== undefined) return true;
-  if (!isFrozen || proof === undefined) return isFrozen;
-  return ("path" in proof ? proof.signedHeader.header.height : proof.lockNumber >> 32n) > complianceHeight;
+  if (proof === undefined) return isFrozen;
+  const height = "path" in proof ? proof.signedHeader.header.height : proof.lockNumber >> 32n;
+  if (isFrozen && height > complianceHeight) return true;
+  return lockRestriction !== undefined && lockRestriction.minHeight <= height && height <= lockRestriction.maxHeight;
 }

@@ -1,7 +1,7 @@
 import type { Hex } from "./codec.js";
 import type { Interval } from "./ledger.js";
 import { computeSpendId, type Input, type Spend, sumAmounts } from "./objects.js";
-import { coversLock, isRestricted, type Restriction } from "./owner-status.js";
+import { isRestricted, type Restriction } from "./owner-status.js";
 import {
   getMaximum,
   getMinimum,
@@ -185,15 +185,17 @@ export function computeBalance(state: WalletState, minFallbackTimeMillis: bigint
     balance.unsettled += sumAmounts(ranges);
   }
   countSpends("tap", undefined);
-  for (const [lockId, { lock, proof, nextOffset }] of state.locks.entries) {
+  for (const [lockId, record] of state.locks.entries) {
+    const { lock, proof, nextOffset } = record;
+    const isRecalled = state.isRecalled(record);
     const isUsable = lock.terms.fallbackTimeMillis > minFallbackTimeMillis;
     // The first release stored no settled ranges, so until the next refresh its untracked coins count as settled.
     const untracked = state.progress.entries.has(lockId)
       ? counted.add([{ lockId, offset: 0n, amount: nextOffset }])
       : [];
     balance[isUsable ? "unsettled" : "awaitingReclaim"] += sumAmounts(untracked);
-    const field = isUsable ? (proof === undefined ? "pending" : "spendable") : "awaitingReclaim";
-    balance[coversLock(restriction, proof) ? "blocked" : field] += lock.amount - nextOffset;
+    const field = isUsable ? (proof === undefined || isRecalled ? "pending" : "spendable") : "awaitingReclaim";
+    balance[isRecalled && isBlocked ? "blocked" : field] += lock.amount - nextOffset;
     balance.awaitingReclaim += state.getProgress(lockId).hiddenAmount;
   }
   return balance;

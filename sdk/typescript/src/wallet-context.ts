@@ -16,6 +16,7 @@ import {
 } from "./ledger.js";
 import type { Network } from "./network.js";
 import { type Committee, type LockTerms, sumAmounts } from "./objects.js";
+import { isRestricted } from "./owner-status.js";
 import type { Signer } from "./signer.js";
 import { TaskQueues } from "./task-queues.js";
 import { CallError } from "./transport.js";
@@ -133,8 +134,19 @@ export class WalletContext {
     return waits.filter(({ amount }) => amount > 0n);
   }
 
+  /** Returns false while the key is restricted, and after an early unfreeze until the ledger would not recall a new lock. */
+  canCreateLocks(): boolean {
+    const { restriction, lockRestriction, clock } = this.state;
+    const { genesisTimeMillis, batchIntervalMillis } = this.network;
+    return (
+      !isRestricted(restriction) &&
+      (lockRestriction === undefined ||
+        clock.timeMillis >= genesisTimeMillis + lockRestriction.maxHeight * batchIntervalMillis)
+    );
+  }
+
   sumSpendableIn(committeeId: number): bigint {
-    const ranges = listSpendableRanges(this.state.locks.entries, this.computeMinFallbackTime());
+    const ranges = listSpendableRanges(this.state.listUnrecalledLocks(), this.computeMinFallbackTime());
     return sumRanges(ranges.filter(({ provenLock }) => provenLock.lock.terms.committeeId === committeeId));
   }
 

@@ -25,7 +25,10 @@ async function withdrawCoins(transfers: TransferSender, maxAmount: bigint): Prom
   const { context } = transfers;
   let remainingAmount = maxAmount;
   const planAll = () =>
-    planSpends(listSpendableRanges(context.state.locks.entries, context.computeMinFallbackTime()), remainingAmount);
+    planSpends(
+      listSpendableRanges(context.state.listUnrecalledLocks(), context.computeMinFallbackTime()),
+      remainingAmount,
+    );
   const selectNext = () => {
     const [selections] = planAll();
     remainingAmount -= sumAmounts((selections ?? []).map(({ input }) => input));

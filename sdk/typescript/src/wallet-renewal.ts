@@ -54,7 +54,7 @@ export async function renewLocks(
   );
   const isWithdrawn = ({ input }: Selection) =>
     withdrawnIds.has(input.lockId) || state.withdrawals.entries.has(input.lockId);
-  const listRanges = () => listSpendableRanges(state.locks.entries, context.computeMinFallbackTime());
+  const listRanges = () => listSpendableRanges(state.listUnrecalledLocks(), context.computeMinFallbackTime());
   const planMoves = (target: Committee) => {
     const ownSpends = [...state.payments.entries.values()].map(getSpend).filter(paysOwner);
     const movingAmount = ownSpends.reduce(

@@ -10,7 +10,6 @@ import {
   type Payment,
   type PaymentId,
 } from "./objects.js";
-import { coversLock } from "./owner-status.js";
 import { normalizePublicKey } from "./public-key.js";
 import type { Change } from "./store.js";
 import { describeShortage } from "./wallet-balance.js";
@@ -138,12 +137,11 @@ export class SpendSigner {
 
   #findInputs(amount: bigint, timesMillis?: readonly bigint[]): Selection[] | undefined {
     const { context } = this;
-    const { clock, locks } = context.state;
+    const { clock } = context.state;
+    const locks = context.state.listUnrecalledLocks();
     // If the wall clock has stepped forward, only the last ledger time finds the locks that are still spendable.
     for (const timeMillis of timesMillis ?? [clock.estimateTimeMillis(), clock.timeMillis]) {
-      const ranges = listSpendableRanges(locks.entries, context.computeMinFallbackTime(timeMillis)).filter(
-        ({ provenLock }) => !coversLock(context.state.restriction, provenLock.proof),
-      );
+      const ranges = listSpendableRanges(locks, context.computeMinFallbackTime(timeMillis));
       const selections = selectInputs(ranges, amount, context.state.getSummary().committeePenalties);
       if (selections !== undefined) return selections;
     }

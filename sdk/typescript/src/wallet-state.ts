@@ -38,7 +38,15 @@ import {
   spendCodec,
   sumAmounts,
 } from "./objects.js";
-import { isRestricted, NO_RESTRICTION, type Restriction, restrictionCodec } from "./owner-status.js";
+import {
+  coversLock,
+  isRestricted,
+  type LockRestriction,
+  lockRestrictionCodec,
+  NO_RESTRICTION,
+  type Restriction,
+  restrictionCodec,
+} from "./owner-status.js";
 import { paymentCodec } from "./payment-codec.js";
 import type { Change, Store } from "./store.js";
 import { Table } from "./table.js";
@@ -178,6 +186,7 @@ export class WalletState {
     private readonly summaries: Table<Summary>,
     /** Has an entry while the key is frozen or recovered. */
     private readonly restrictions: Table<Restriction>,
+    private readonly lockRestrictions: Table<LockRestriction>,
   ) {}
 
   static async load(store: Store): Promise<WalletState> {
@@ -205,6 +214,7 @@ export class WalletState {
       await LedgerClock.load(store),
       await Table.load(store, "balance/", prefixed(1, summaryCodec)),
       await Table.load(store, "restriction/", prefixed(1, restrictionCodec)),
+      await Table.load(store, "lock-restriction/", prefixed(1, lockRestrictionCodec)),
     );
   }
 
@@ -235,6 +245,25 @@ export class WalletState {
   updateRestriction(restriction: Restriction): Change[] {
     if (isRestricted(restriction)) return this.restrictions.update(SUMMARY_KEY, restriction);
     return this.restrictions.entries.has(SUMMARY_KEY) ? [this.restrictions.delete(SUMMARY_KEY)] : [];
+  }
+
+  get lockRestriction(): LockRestriction | undefined {
+    return this.lockRestrictions.entries.get(SUMMARY_KEY);
+  }
+
+  updateLockRestriction(restriction: LockRestriction | undefined): Change[] {
+    if (restriction !== undefined) return this.lockRestrictions.update(SUMMARY_KEY, restriction);
+    return this.lockRestriction === undefined ? [] : [this.lockRestrictions.delete(SUMMARY_KEY)];
+  }
+
+  isRecalled({ proof }: LockRecord): boolean {
+    return coversLock(this.restriction, this.lockRestriction, proof);
+  }
+
+  /** Returns the locks that the ledger is not recalling, by ID. */
+  listUnrecalledLocks(): ReadonlyMap<Hex, LockRecord> {
+    if (!isRestricted(this.restriction) && this.lockRestriction === undefined) return this.locks.entries;
+    return new Map([...this.locks.entries].filter(([, record]) => !this.isRecalled(record)));
   }
 
   updateSummary(fields: Partial<Summary>): Change[] {

@@ -17,7 +17,8 @@ export type SweepResult = {
 
 async function sendLocks(transfers: TransferSender, recipient: Hex): Promise<Hex[]> {
   const { context } = transfers;
-  const planAll = () => planSpends(listSpendableRanges(context.state.locks.entries, context.computeMinFallbackTime()));
+  const planAll = () =>
+    planSpends(listSpendableRanges(context.state.listUnrecalledLocks(), context.computeMinFallbackTime()));
   if (planAll().length === 0) return [];
   const terms = await context.chooseTerms(recipient, () => false);
   const outcomes = await Promise.all(planAll().map(() => transfers.sendInputs(() => planAll()[0], terms)));

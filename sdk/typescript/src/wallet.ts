@@ -4,7 +4,6 @@ import type { OfflinePayment } from "./deferred-objects.js";
 import type { Ledger } from "./ledger.js";
 import type { Network } from "./network.js";
 import type { Invoice, Payment } from "./objects.js";
-import { isRestricted } from "./owner-status.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
 import { UnknownOutcomeError } from "./store-errors.js";
 import { type Balance, listDeferredPayments, listReturningIds, type Wait } from "./wallet-balance.js";
@@ -244,7 +243,7 @@ export class Wallet {
       const refresh = () => new Refresh(context, committees).run();
       let reading = await refresh();
       if (await releaseOverdueCoins(context, reading)) reading = await refresh();
-      const canMoveFunds = !isRestricted(context.state.restriction);
+      const canMoveFunds = context.canCreateLocks();
       if (canMoveFunds && (await lockReturns(context, committees, reading.fundsByCommittee))) reading = await refresh();
       await this.#transfers.earlier.startRead();
       await this.#transfers.submitPending();

@@ -107,8 +107,10 @@ final class BalanceCalculator {
             return;
         }
         addWait(Wait.Reason.SETTLEMENT, untrackedAmount, UNKNOWN_TIME);
-        if (state.isRecalled(held)) {
+        if (state.isRecalled(held) && state.restriction.isRestricted()) {
             blocked += amount;
+        } else if (state.isRecalled(held)) {
+            addWait(Wait.Reason.NEW_LOCK, amount, UNKNOWN_TIME);
         } else if (held.isReady()) {
             spendable += amount;
         } else if (held.isAwaitingInstantProof()) {

@@ -43,7 +43,7 @@ record LockMaintainer(
      */
     CompletableFuture<Boolean> maintainLocks() {
         WalletState state = context.store().state;
-        if (state.restriction.isRestricted()) {
+        if (!context.canCreateLocks()) {
             return CompletableFuture.completedFuture(false);
         }
         long timeMillis = context.store().clock.ledgerTimeMillis();

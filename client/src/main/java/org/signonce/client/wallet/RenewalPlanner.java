@@ -40,6 +40,7 @@ final class RenewalPlanner {
         List<HeldLock> staying = new ArrayList<>();
         for (HeldLock held : state.locks.values()) {
             if (held.isReady()
+                    && !state.isRecalled(held)
                     && !(held.isWithdrawn && schedule.isLastRenewalStep(held.lock, timeMillis))
                     && held.getUnsignedAmount() > 0
                     && schedule.isSpendable(held.lock, timeMillis)

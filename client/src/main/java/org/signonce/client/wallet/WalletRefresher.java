@@ -141,7 +141,7 @@ final class WalletRefresher {
 
     /** Returns are locked at once, because a tap is signed offline. Merging bounds the number of locks. */
     private CompletableFuture<Void> lockReturns() {
-        if (state.returnBalances.isEmpty() || state.restriction.isRestricted()) {
+        if (state.returnBalances.isEmpty() || !context.canCreateLocks()) {
             return CompletableFuture.completedFuture(null);
         }
         return Futures.collect(state.returnBalances.entrySet().stream()

@@ -11,12 +11,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.guarantor.LockRestriction;
 import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.OwnerRestriction;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -58,6 +60,10 @@ final class WalletState implements Encodable {
     long owedAmount;
     /** As of the last refresh. */
     OwnerRestriction restriction = OwnerRestriction.NONE;
+
+    /** As of the last refresh. It outlasts an unfreeze. */
+    @Nullable
+    LockRestriction lockRestriction;
 
     /** The ranges whose release was ordered, by the time of the last attempt. */
     final SequencedMap<Input, WaitingRange.Reason> waitingRanges = new LinkedHashMap<>();
@@ -146,6 +152,9 @@ final class WalletState implements Encodable {
         if (version >= 7) {
             state.restriction = OwnerRestriction.readFrom(reader);
         }
+        if (version >= 8) {
+            state.lockRestriction = reader.readOptional(LockRestriction::readFrom);
+        }
         return state;
     }
 
@@ -182,7 +191,7 @@ final class WalletState implements Encodable {
         writeCommitteeValues(writer, returnBalances);
         writer.writeVarint(relockAmount).writeVarint(relockTimeMillis);
         writer.writeVarint(withdrawnAmount).writeVarint(withdrawalHeight).writeBoolean(lacksEarlierTransfers);
-        writer.writeVarint(nextTransferHeight).write(restriction);
+        writer.writeVarint(nextTransferHeight).write(restriction).writeOptional(lockRestriction);
     }
 
     /** Applies an offset that the ledger or the guarantors report. Coins above the wallet's own may have paid any request. */
@@ -196,7 +205,8 @@ final class WalletState implements Encodable {
 
     /** Returns whether the ledger is recalling {@code held}. A lock without a proof is new, so a freeze covers it. */
     boolean isRecalled(HeldLock held) {
-        return restriction.coversLock(held.proof == null ? Long.MAX_VALUE : held.proof.getCreationHeight());
+        long height = held.proof == null ? Long.MAX_VALUE : held.proof.getCreationHeight();
+        return restriction.coversLock(height) || (lockRestriction != null && lockRestriction.coversLock(height));
     }
 
     void requireUnrestricted() {

@@ -28,8 +28,8 @@ final class WalletStore {
     private static final String LOG_NAME = "wallet";
     private static final String ARCHIVE_NAME = "paid-invoices";
 
-    /** Versions 2 to 6 extend the checkpoint, and version 7 each spend. Records of earlier versions are still read. */
-    private static final int VERSION = 7;
+    /** Versions 2 to 8 extend the checkpoint, and version 7 also each spend. Records of earlier versions are still read. */
+    private static final int VERSION = 8;
 
     private static final int FIRST_VERSION_WITH_HISTORY = 4;
     private static final int FIRST_VERSION_WITH_TRANSFER_HEIGHT = 6;
