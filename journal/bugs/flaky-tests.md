@@ -44,3 +44,11 @@ It recurred with the same symptom after the gateway's reversals had been rewritt
 Two of those figures were so close that a timeout of 2 s was the guess. A trace showed none: the request, the ledger's answer, the proof and the marks each took 0.3 to 0.6 s, because the other cases start their
 command-line JVMs at that moment. Turning the optimizing compiler off changed nothing. A cold, busy machine is therefore the likely cause, although no run reached 4 s. The case still requires the ledger's acceptance of the reversal within 4 s,
 which is what a replaced key could prevent, and then waits up to 15 s for the marks, as the other cases do.
+
+## A lost site with a starved survivor
+
+`ThreeSiteFaultTest` is a simulation with one seed, so it repeats for a commit, and any change of the random draws moves its result. **The system misses that case's limits for some timings, and this is not fixed.**
+With seeds 1 to 24, the surviving sites' success in the first 3 s was 0.9881 to 1, and below 0.99 for seed 18. The later success was below 0.998 for seed 23, with 0.9975.
+
+A trace of seed 18 shows 39 of its 41 early failures in the first 600 ms. Most of the late taps are in the starved gateway's lane. That gateway has half of its CPU time, takes the lost site's taps, and is the only outbox peer of the lane's third gateway,
+so a hedge to the third gateway waits for it too. Only the backup lanes help, and they take over once the weights have fallen. The test's limits and seed are unchanged.

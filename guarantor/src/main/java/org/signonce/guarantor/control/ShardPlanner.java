@@ -13,6 +13,9 @@ import org.signonce.protocol.PartitionKey;
 
 /** Turns the state of an operator at one instant into reconfiguration plans. Invalid requests throw. */
 final class ShardPlanner {
+    /** One of this many members can lose or roll back its disk. The configuration of an operator that has grown may name fewer. */
+    private static final int SAFE_MEMBER_COUNT = 3;
+
     private final ShardMap map;
     private final NodeMonitor monitor;
     private final ControllerConfig config;
@@ -52,7 +55,9 @@ final class ShardPlanner {
                 (node.draining() || monitor.isAvoided(node.nodeId()) ? reserve : preferred).add(node.nodeId());
             }
         }
-        placement = new Placement(shards, preferred, reserve, config.replicationFactor());
+        long nodeCount = map.nodes().stream().filter(node -> !node.draining()).count();
+        int memberCount = Math.max(config.replicationFactor(), (int) Math.min(SAFE_MEMBER_COUNT, nodeCount));
+        placement = new Placement(shards, preferred, reserve, memberCount);
     }
 
     static boolean overlaps(ReconfigurationPlan plan, KeyRange range) {
@@ -165,9 +170,9 @@ final class ShardPlanner {
 
     /** Moves {@code shard} to {@code nodeIds}, the primary first, and completes a short list with other nodes. */
     ReconfigurationPlan planMove(ShardConfiguration shard, List<String> nodeIds) {
-        if (nodeIds.isEmpty() || nodeIds.size() > config.replicationFactor()) {
+        if (nodeIds.isEmpty() || nodeIds.size() > placement.memberCount()) {
             throw new IllegalArgumentException(
-                    "a move needs 1 to %d nodes, got %s".formatted(config.replicationFactor(), nodeIds));
+                    "a move needs 1 to %d nodes, got %s".formatted(placement.memberCount(), nodeIds));
         }
         for (String nodeId : nodeIds) {
             boolean isUp = placement.preferredNodeIds().contains(nodeId)
@@ -179,13 +184,13 @@ final class ShardPlanner {
         List<String> members = new ArrayList<>(nodeIds);
         placement.chooseMembers(shard.getNodeIds()).orElseThrow(this::createTooFewNodesError).reversed().stream()
                 .filter(nodeId -> !nodeIds.contains(nodeId))
-                .limit(config.replicationFactor() - (long) nodeIds.size())
+                .limit(placement.memberCount() - (long) nodeIds.size())
                 .forEach(members::add);
         return createMove(new Child(shard.range(), members));
     }
 
     IllegalArgumentException createTooFewNodesError() {
-        return new IllegalArgumentException("fewer than %d nodes are up".formatted(config.replicationFactor()));
+        return new IllegalArgumentException("fewer than %d nodes are up".formatted(placement.memberCount()));
     }
 
     private ReconfigurationPlan createMove(Child child) {
