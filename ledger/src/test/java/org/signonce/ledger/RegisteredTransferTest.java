@@ -2,11 +2,13 @@ package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,9 +19,11 @@ import org.signonce.protocol.Payee;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.RegisteredTransferQuery;
+import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -70,6 +74,44 @@ class RegisteredTransferTest {
                 .containsOnly(Outcome.UNAUTHORIZED);
         assertThat(findTransfer(new RegisteredTransferQuery(spend.owner(), spend.paymentId())))
                 .isNull();
+    }
+
+    @Test
+    void lowDiskTakesRegistrationsWithinEachOwnersShareAndNothingElse() {
+        OwnedLock flooder = locks.getFirst();
+        OwnedLock other = locks.getLast();
+        ProvenLock flooderProof = proveLock(flooder);
+        ProvenLock otherProof = proveLock(other);
+        ledger.machines.forEach(machine -> machine.getDisk().setReportedCapacityBytes(200 << 20));
+        ledger.simulation.runFor(Duration.ofSeconds(3));
+
+        int chunkCount = 0;
+        for (; isAdmitted(signRegistrations(flooder, flooderProof, 256L * chunkCount, 256)); chunkCount++) {
+            assertThat(chunkCount).isLessThan(10);
+        }
+
+        assertThat(chunkCount).isPositive();
+        assertThat(isAdmitted(signRegistrations(other, otherProof, 0, 256))).isTrue();
+        SignedOperation reclaim = SignedOperation.sign(
+                ledger.keys.networkId,
+                new Operation.Reclaim(other.lock().committeeId(), other.id()),
+                0,
+                other.ownerKey());
+        assertThat(isAdmitted(List.of(reclaim))).isFalse();
+    }
+
+    private List<SignedOperation> signRegistrations(OwnedLock lock, ProvenLock proof, long firstNonce, int count) {
+        return LongStream.range(firstNonce, firstNonce + count)
+                .mapToObj(nonce -> new Operation.RegisterTransfer(createTransfer(lock, 0, nonce), proof))
+                .map(operation -> SignedOperation.sign(ledger.keys.networkId, operation, 0, lock.ownerKey()))
+                .toList();
+    }
+
+    private boolean isAdmitted(List<SignedOperation> operations) {
+        CallResult<List<Decision>> result =
+                ledger.simulation.await(callback -> ledger.client.submitOperations(operations, callback));
+        return result instanceof CallResult.Success<List<Decision>>(List<Decision> decisions)
+                && decisions.stream().allMatch(decision -> decision.outcome() == Outcome.APPLIED);
     }
 
     private Spend createTransfer(OwnedLock lock, long offset, long nonce) {

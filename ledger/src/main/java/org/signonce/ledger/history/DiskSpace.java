@@ -14,6 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /** Watches the free space of the data directory, because a failed write halts the node. */
 public final class DiskSpace {
+    public static final String REFUSAL_MESSAGE = "the disk of a ledger node is nearly full";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpace.class);
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
 
@@ -24,7 +26,7 @@ public final class DiskSpace {
         SUFFICIENT,
         /** Less than three times the minimum is free. A primary stores nothing for keys without money. */
         RESERVED,
-        /** Less than twice the minimum is free. A primary takes only what settles or reverses accepted payments. */
+        /** Less than twice the minimum is free. A primary takes only what settles or reverses accepted payments, and registrations of transfers. */
         LOW,
         /** The node takes no change, so batches and ledger time stop. */
         EXHAUSTED
@@ -51,7 +53,7 @@ public final class DiskSpace {
     public boolean admitChange(Level refusingLevel, Responder<?> responder) {
         boolean isAdmitted = level.compareTo(refusingLevel) < 0;
         if (!isAdmitted) {
-            responder.fail(ErrorCode.UNAVAILABLE, "the disk of a ledger node is nearly full");
+            responder.fail(ErrorCode.UNAVAILABLE, REFUSAL_MESSAGE);
         }
         return isAdmitted;
     }

@@ -41,6 +41,7 @@ final class OperationAdmission {
     private final DiskSpace diskSpace;
     private final long maxMerchantAccounts;
     private final SequencedSet<Approval> approvals = new LinkedHashSet<>();
+    private final RegistrationBudget registrations = new RegistrationBudget();
     private long budgetBytes = BURST_BYTES;
     private long refillMillis;
 
@@ -79,6 +80,9 @@ final class OperationAdmission {
     /** Charges {@code operations} to the budget and returns null, or returns why they have to wait. */
     @Nullable
     String admitOperations(List<SignedOperation> operations, int submissionBytes, boolean isFromAcquirer) {
+        if (!isFromAcquirer && !admitOnLowDisk(operations)) {
+            return DiskSpace.REFUSAL_MESSAGE;
+        }
         String delayReason = recalls.findDelayReason(operations);
         if (delayReason != null) {
             return delayReason;
@@ -115,6 +119,17 @@ final class OperationAdmission {
                         && decisions.get(index).outcome().isRefusal())
                 .count();
         return refusalCount == 0 || tryCharge(2L * RECORD_BYTES * refusalCount);
+    }
+
+    /** The log and the index each hold a registration. Forged operations beside it are not stored, and so cost its owner nothing. */
+    private boolean admitOnLowDisk(List<SignedOperation> operations) {
+        if (diskSpace.getLevel().compareTo(DiskSpace.Level.LOW) < 0) {
+            return true;
+        }
+        long byteCount = operations.stream()
+                .mapToLong(signed -> RECORD_BYTES + 2L * signed.encode().length)
+                .sum();
+        return registrations.tryCharge(operations, byteCount, environment.getMonotonicMillis());
     }
 
     private boolean tryCharge(long byteCount) {

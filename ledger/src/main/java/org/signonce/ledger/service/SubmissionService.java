@@ -218,11 +218,7 @@ public final class SubmissionService {
         }
         boolean isFromAcquirer = acquirers.contains(caller.organization());
         // Batches, and so reclaims, continue while the space is low, so no certificate may be refused then.
-        if (!diskSpace.admitChange(
-                isFromAcquirer || !method.equals(LedgerMethods.SUBMIT_OPERATIONS)
-                        ? DiskSpace.Level.EXHAUSTED
-                        : DiskSpace.Level.LOW,
-                responder)) {
+        if (!diskSpace.admitChange(DiskSpace.Level.EXHAUSTED, responder)) {
             return;
         }
         boolean isOrdered = isFromAcquirer || lane.tryReserveOrdered(bytes.length);
