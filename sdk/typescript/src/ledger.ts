@@ -609,11 +609,16 @@ export class Ledger {
   }
 
   /** Returns the first transfer that was registered with this owner and payment ID, or `undefined`. */
-  async getRegisteredTransfer({ owner, paymentId }: Pick<Spend, "owner" | "paymentId">): Promise<Spend | undefined> {
+  async getRegisteredTransfer(
+    { owner, paymentId }: Pick<Spend, "owner" | "paymentId">,
+    timeoutMillis?: number,
+  ): Promise<Spend | undefined> {
     const partition = this.#network.getAccountPartition(owner);
-    const { rulesVersion } = await this.#call(partition, METHODS.getPolicy, undefined);
+    const { rulesVersion } = await this.#call(partition, METHODS.getPolicy, undefined, 0, timeoutMillis);
     if (rulesVersion < REGISTRATION_RULES_VERSION) return undefined;
-    return this.#call(partition, METHODS.getRegisteredTransfer, { owner, paymentId }).catch(ignoreNotFound);
+    return this.#call(partition, METHODS.getRegisteredTransfer, { owner, paymentId }, 0, timeoutMillis).catch(
+      ignoreNotFound,
+    );
   }
 
   /** Returns the redemption of the account with this bank reference, or `undefined`. */

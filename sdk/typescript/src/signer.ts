@@ -1,5 +1,6 @@
 import { importPrivateKey } from "#primitives";
-import { encode, fixedHex, formatHex, type Hex, parseHex } from "./codec.js";
+import { encode, fixedHex, formatHex, type Hex, parseHex, string } from "./codec.js";
+import { computeHash } from "./crypto.js";
 
 const PKCS8_PREFIX = "302e020100300506032b657004220420";
 
@@ -16,17 +17,24 @@ function encodePkcs8(seed: Hex): Uint8Array<ArrayBuffer> {
 /** A key in this process's memory. */
 export class SigningKey implements Signer {
   readonly publicKey: Hex;
+  readonly #seed: Hex;
   readonly #key: { sign(message: Uint8Array): Uint8Array };
 
   /** `seed` is a 32-byte RFC 8032 private key, which is also the content of a key file. */
   constructor(seed: Hex) {
     const key = importPrivateKey(encodePkcs8(seed));
     this.#key = key;
+    this.#seed = seed;
     this.publicKey = formatHex(key.publicKey);
   }
 
   sign(message: Hex): Hex {
     return formatHex(this.#key.sign(parseHex(message)));
+  }
+
+  /** Returns the hash from which the Java SDK, up to release 0.5.0, took the nonce of a request. */
+  hashJavaRequest(networkId: Hex, requestKey: string): Hex {
+    return computeHash(networkId, "wallet/request", this.#seed, encode(string, requestKey));
   }
 }
 

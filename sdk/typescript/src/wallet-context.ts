@@ -41,6 +41,12 @@ export type WalletOptions = LedgerOptions &
     releaseDelayMillis?: number;
     /** The longest time for which the wallet keeps coins for an offline terminal. 0 refuses every offline invoice. Default: 24 hours. */
     maxConsentMillis?: number;
+    /**
+     * Lets a transfer proceed after 2 s without its registration on the ledger, and so during an outage. Off by default, because another
+     * copy of the wallet could then pay the same request ID; set it only if none is ever used. See
+     * journal/bugs/unregistered-transfer-paid-twice.md.
+     */
+    isOnlyCopy?: boolean;
   };
 
 /** The key, state and clients that the parts of one wallet share. */
@@ -51,6 +57,7 @@ export class WalletContext {
   readonly arrivals: ArrivalReader;
   readonly usesWalletApi: boolean;
   readonly maxConsentMillis: number;
+  readonly isOnlyCopy: boolean;
   readonly queues = new TaskQueues();
   /** The amount of the redemption in progress. No automatic funding takes the account's money meanwhile. */
   redeemingAmount = 0n;
@@ -71,6 +78,7 @@ export class WalletContext {
     const transport = createTransport(network, options);
     const listLocks = (lockIds: readonly Hex[]) => lockIds.flatMap((id) => state.locks.entries.get(id)?.lock ?? []);
     this.owner = signer.publicKey;
+    this.isOnlyCopy = options.isOnlyCopy === true;
     this.usesWalletApi = options.gatewayUrls !== undefined;
     this.ledger = new Ledger(network, { ...options, transport, readerKey: signer });
     this.gateways = new GatewayClient(network, transport, options);
@@ -207,7 +215,7 @@ export class WalletContext {
     return this.createTerms(owner, await this.requireCommittee(await this.readCommittees(), owner, needsNoCheck));
   }
 
-  /** A transfer does not depend on the ledger, so without a prompt answer this returns the stored registry and an estimate. */
+  /** A transfer is also signed while the ledger is down, so without a prompt answer this returns the stored registry and an estimate. */
   async readRecentCommittees(): Promise<[Committees, timeMillis: bigint]> {
     const stored = this.state.registries.entries.get(REGISTRY_KEY);
     const timeoutMillis = stored && REGISTRY_TIMEOUT_MILLIS;

@@ -25,14 +25,21 @@ export function deriveOperationNonce(requestNonce: Hex): bigint {
 
 /** Copies the fundings that a key made outside its wallet's store from the ledger, so that a repeated request finds them. */
 export class EarlierFundings {
-  #isComplete = false;
+  /** The movements up to this index have been read. It is absent before the first read. */
+  #knownIndex: bigint | undefined;
 
   constructor(readonly context: WalletContext) {}
 
   async readFundings(): Promise<void> {
+    if (this.#knownIndex === undefined) await this.readCurrentFundings();
+  }
+
+  /** Also finds the fundings that another open copy has made since the last read. */
+  async readCurrentFundings(): Promise<void> {
     const { ledger, owner, state } = this.context;
     let maxIndex: bigint | undefined;
-    for (let pageCount = 1; !this.#isComplete; pageCount++) {
+    let firstEndIndex: bigint | undefined;
+    for (let pageCount = 0; pageCount < MAX_PAGE_COUNT; pageCount++) {
       const page = await ledger.readFundings(owner, maxIndex);
 
       await state.write(
@@ -42,8 +49,10 @@ export class EarlierFundings {
         })),
       );
       maxIndex = page.nextMaxIndex;
-      this.#isComplete ||= maxIndex === 0n || pageCount === MAX_PAGE_COUNT;
+      firstEndIndex ??= maxIndex;
+      if (maxIndex <= (this.#knownIndex ?? 0n)) break;
     }
+    this.#knownIndex = firstEndIndex;
   }
 
   findFunding(requestNonce: Hex): Promise<Funding | undefined> {

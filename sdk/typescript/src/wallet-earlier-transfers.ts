@@ -3,6 +3,7 @@ import { computeHash } from "./crypto.js";
 import type { Position } from "./ledger.js";
 import { computeSpendId, type Spend, spendCodec } from "./objects.js";
 import { computeBackoffMillis, Deadline, sleep, sleepInBackground } from "./retry.js";
+import { SigningKey } from "./signer.js";
 import type { Change } from "./store.js";
 import type { Endpoint } from "./transport.js";
 import { CallError } from "./transport.js";
@@ -11,10 +12,13 @@ import type { WalletContext } from "./wallet-context.js";
 import { EarlierFundings } from "./wallet-earlier-fundings.js";
 import { computeInvoiceDigest, type PaidInvoices } from "./wallet-invoices.js";
 import { recoverOffsets } from "./wallet-offsets.js";
+import { createReuseError } from "./wallet-requests.js";
 import { getMaximum, getMinimum, paysOwner, TRANSFER_SCAN_KEY } from "./wallet-state.js";
 
 const TRANSFER_PREFIX = "earlier-transfer/";
 const NONCE_DIGITS = 32;
+/** The height of a restored wallet that has not read its key's spends yet. */
+const UNREAD_HEIGHT = 0n;
 const READ_TIMEOUT_MILLIS = 2_000;
 /** Covers the default release delay and a release. */
 const SETTLEMENT_TIMEOUT_MILLIS = 15_000;
@@ -27,12 +31,12 @@ function createIncompleteError(): CallError {
   );
 }
 
-function explainFailure(error: unknown): never {
+function explainFailure(
+  error: unknown,
+  explanation = "the wallet must read its key's earlier transfers from the ledger before it sends; this call sent nothing, so repeat it later with the same request ID",
+): never {
   if (!(error instanceof CallError && error.retryable)) throw error;
-  throw new CallError(
-    "UNAVAILABLE",
-    `the wallet must read its key's earlier transfers from the ledger before it sends; this call sent nothing, so repeat it later with the same request ID (${error.message})`,
-  );
+  throw new CallError("UNAVAILABLE", `${explanation} (${error.message})`);
 }
 
 /**
@@ -72,12 +76,30 @@ export class EarlierTransfers {
     const changes = isEmpty ? [state.pendingScans.set(TRANSFER_SCAN_KEY, !isKeyNew)] : [];
     if (isEmpty && isKeyNew) state.mayBeOlderCopy = false;
     const height = this.#hasPendingScan
-      ? 1n
-      : (state.clock.timeMillis - network.genesisTimeMillis) / network.batchIntervalMillis;
-    await state.write([...changes, state.transferHeights.set(TRANSFER_SCAN_KEY, getMaximum(1n, height))]);
+      ? UNREAD_HEIGHT
+      : getMaximum(1n, (state.clock.timeMillis - network.genesisTimeMillis) / network.batchIntervalMillis);
+    await state.write([...changes, state.transferHeights.set(TRANSFER_SCAN_KEY, height)]);
   }
 
-  /** A transfer with this nonce is the record of its own request. The signature keeps others from guessing `requestKey`. */
+  /** Whether the key may have paid any invoice before this wallet was restored. */
+  get lacksPaidInvoices(): boolean {
+    return this.context.state.transferHeights.entries.get(TRANSFER_SCAN_KEY) === UNREAD_HEIGHT;
+  }
+
+  /** Ends `lacksPaidInvoices`, or rejects with `UNAVAILABLE`. */
+  async readPaidInvoices(synchronize: () => Promise<unknown>): Promise<void> {
+    try {
+      await synchronize();
+      if (this.lacksPaidInvoices) await this.#shareRead(true);
+    } catch (error) {
+      explainFailure(
+        error,
+        "a restored wallet must read its key's paid invoices from the ledger before it pays; this call signed nothing",
+      );
+    }
+  }
+
+  /** A transfer with this nonce is the record of its own request, in both SDKs. The signature keeps others from guessing `requestKey`. */
   async deriveNonce(requestKey: string): Promise<Hex> {
     const { network, signer } = this.context;
     const signature = await signer.sign(
@@ -86,14 +108,37 @@ export class EarlierTransfers {
     return computeHash(network.networkId, "wallet/request-nonce", signature).slice(0, NONCE_DIGITS);
   }
 
+  /**
+   * Returns the nonces under which the Java SDK has stored the request: as a transfer or funding up to release 0.5.0, and as a payout
+   * list. They need the key's seed, which a browser and an external signer do not reveal.
+   */
+  deriveJavaNonces(requestKey: string): { requestNonce?: Hex; payoutNonces: Hex[] } {
+    const { network, signer } = this.context;
+    if (!(signer instanceof SigningKey)) return { payoutNonces: [] };
+    const plainKey = requestKey.replace(/^literal /, "");
+    const javaKey = plainKey.includes("?") ? `literal ${plainKey}` : plainKey;
+    const deriveNonce = (key: string) => signer.hashJavaRequest(network.networkId, key).slice(0, NONCE_DIGITS);
+    const payoutNonces = [`payout 0 of ${javaKey}`, `last payout 0 of ${javaKey}`].map(deriveNonce);
+    return { requestNonce: deriveNonce(javaKey), payoutNonces };
+  }
+
+  /** Returns the nonce of the request's known transfer or funding, or else that of a new one. Rejects if it names a payout list. */
+  async selectNonce(requestKey: string): Promise<Hex> {
+    const { requestNonce, payoutNonces } = this.deriveJavaNonces(requestKey);
+    for (const nonce of payoutNonces) if (await this.findKnownTransfer(nonce)) throw createReuseError(requestKey);
+    const isKnown =
+      requestNonce && ((await this.findKnownTransfer(requestNonce)) ?? (await this.fundings.findFunding(requestNonce)));
+    return isKnown ? requestNonce : this.deriveNonce(requestKey);
+  }
+
   findKnownTransfer(nonce: Hex): Promise<Spend | undefined> {
     return this.context.state.store.read(TRANSFER_PREFIX + nonce, transferCodec);
   }
 
   /** Returns `undefined` only once every earlier transfer is known. Rejects while they cannot be read, or coins that were signed elsewhere stay unsettled. */
-  async findTransfer(nonce: Hex, synchronize: () => Promise<unknown>): Promise<Spend | undefined> {
+  async findTransfer(requestKey: string, synchronize: () => Promise<unknown>): Promise<Spend | undefined> {
     const deadline = new Deadline(SETTLEMENT_TIMEOUT_MILLIS);
-    // Another store of the key may have paid unnoticed, as the original of a restored copy. A transfer does not depend on the ledger.
+    // Another store of the key may have paid unnoticed, as the original of a restored copy. This needs no answer.
     if (!this.isIncomplete) await Promise.all([this.awaitPages(this.#shareRead(false)), this.#checkOffsets()]);
     for (let attemptIndex = 0; ; attemptIndex++) {
       const isComplete =
@@ -101,7 +146,7 @@ export class EarlierTransfers {
         (await synchronize()
           .then(() => !this.isIncomplete || this.#shareRead(true))
           .catch(explainFailure));
-      const spend = await this.findKnownTransfer(nonce);
+      const spend = await this.findKnownTransfer(await this.selectNonce(requestKey));
       if (isComplete || spend !== undefined) return spend;
       if (deadline.remainingMillis === 0) throw createIncompleteError();
       await sleep(computeBackoffMillis(attemptIndex));
@@ -110,9 +155,14 @@ export class EarlierTransfers {
 
   /** Searches every transfer that the ledger has at this call. */
   async fetchTransfer(nonce: Hex): Promise<Spend | undefined> {
+    await this.readCurrentTransfers();
+    return this.findKnownTransfer(nonce);
+  }
+
+  /** Resolves once the store holds every transfer and payment that the ledger has at this call. */
+  async readCurrentTransfers(): Promise<void> {
     await this.#runningRead?.catch(() => {});
     await this.#shareRead(false);
-    return this.findKnownTransfer(nonce);
   }
 
   /** Never rejects. Resolves with `read`, or once no page has arrived for `READ_TIMEOUT_MILLIS`. */
@@ -174,7 +224,7 @@ export class EarlierTransfers {
   }
 
   #getNextPosition(partition: Endpoint): Position {
-    const height = this.context.state.transferHeights.entries.get(TRANSFER_SCAN_KEY) ?? 1n;
+    const height = getMaximum(1n, this.context.state.transferHeights.entries.get(TRANSFER_SCAN_KEY) ?? 1n);
     return this.#nextPositionByPartition.get(partition) ?? { height, blockIndex: 0, eventIndex: 0 };
   }
 

@@ -53,7 +53,7 @@ export class LockFunder {
           throw createReuseError(requestKey);
         }
         if (funding === undefined) {
-          const requestNonce = requestId === undefined ? undefined : await this.earlier.deriveNonce(requestKey);
+          const requestNonce = requestId === undefined ? undefined : await this.#readRequestNonce(requestKey);
           const earlierLockId = requestNonce && (await this.#findEarlierLockId(requestKey, requestNonce, amount));
           if (earlierLockId !== undefined) return earlierLockId;
           funding = await this.#storeFunding(
@@ -155,13 +155,19 @@ export class LockFunder {
     await state.write(lockIds.filter(isFinished).map((lockId) => state.withdrawals.delete(lockId)));
   }
 
-  /** Returns the lock that this request has funded outside the wallet's store. */
-  async #findEarlierLockId(requestKey: string, requestNonce: Hex, amount: bigint): Promise<Hex | undefined> {
+  /** Another open copy may have funded the request since the last read. */
+  async #readRequestNonce(requestKey: string): Promise<Hex> {
     const { fundings, isIncomplete } = this.earlier;
     // A wallet that has just generated its key also funds while the ledger's history is unavailable.
-    await fundings.readFundings().catch((error) => {
+    await fundings.readCurrentFundings().catch((error) => {
       if (isIncomplete || !(error instanceof CallError)) throw error;
     });
+    return this.earlier.selectNonce(requestKey);
+  }
+
+  /** Returns the lock that this request has funded outside the wallet's store. */
+  async #findEarlierLockId(requestKey: string, requestNonce: Hex, amount: bigint): Promise<Hex | undefined> {
+    const { fundings } = this.earlier;
     if (await this.earlier.findKnownTransfer(requestNonce)) throw createReuseError(requestKey);
     const funding = await fundings.findFunding(requestNonce);
     if (funding === undefined) return undefined;

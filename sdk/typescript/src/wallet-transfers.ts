@@ -70,8 +70,11 @@ export class TransferSender {
     ];
     const isEqual = (spend: Spend | undefined) => spend !== undefined && isTransferOf(spend, owner, amount);
     const startTransfer = async (): Promise<TransferOutcome> => {
-      const nonce = await this.earlier.deriveNonce(requestKey);
-      const paid = await this.earlier.findTransfer(nonce, this.synchronize);
+      const [paid, registeredNonce] = await Promise.all([
+        this.earlier.findTransfer(requestKey, this.synchronize),
+        this.#findRegisteredJavaNonce(requestKey),
+      ]);
+      const nonce = registeredNonce ?? (await this.earlier.selectNonce(requestKey));
       if (paid !== undefined && !isEqual(paid)) throw createReuseError(requestKey);
       if (paid !== undefined) return { spendId: computeSpendId(context.network.networkId, paid), kind: "accepted" };
       if (await this.earlier.fundings.findFunding(nonce)) throw createReuseError(requestKey);
@@ -91,7 +94,9 @@ export class TransferSender {
       const request = context.state.requests.entries.get(requestKey);
       const spend = request?.transfer;
       if (request !== undefined && !isEqual(spend)) throw createReuseError(requestKey);
-      const outcome = await (spend === undefined ? startTransfer() : this.#repeatTransfer(spend));
+      const outcome = await (spend === undefined
+        ? startTransfer()
+        : this.#repeatTransfer(spend, request?.answeredAtMillis !== undefined));
       if (outcome.kind !== "pending") await markAnswered(context.state, requestKey);
       return outcome;
     });
@@ -144,12 +149,21 @@ export class TransferSender {
     await Promise.all(transfers.map(([key, { payment }]) => this.#submitTransfer(key, payment, true)));
   }
 
-  async #repeatTransfer(spend: Spend): Promise<TransferOutcome> {
+  /** The Java SDK of release 0.5.0 may have registered the request under its own nonce. A transfer must then compete for that one. */
+  async #findRegisteredJavaNonce(requestKey: string): Promise<Hex | undefined> {
+    const { ledger, owner } = this.context;
+    const nonce = this.earlier.deriveJavaNonces(requestKey).requestNonce;
+    if (nonce === undefined) return undefined;
+    const query = { owner, paymentId: { terminalId: 0n, nonce } };
+    return (await ledger.getRegisteredTransfer(query, REGISTRATION_TIMEOUT_MILLIS).catch(ignoreCallError)) && nonce;
+  }
+
+  async #repeatTransfer(spend: Spend, wasAnswered: boolean): Promise<TransferOutcome> {
     const { state } = this.context;
     await state.awaitDurability();
     const record = state.payments.entries.get(spend.paymentId.nonce);
     if (record === undefined || isConsumed(state, spend)) return this.#readOutcome(spend, "conflict");
-    const answer = await this.#submitTransfer(spend.paymentId.nonce, record.payment, true);
+    const answer = await this.#submitTransfer(spend.paymentId.nonce, record.payment, true, wasAnswered);
     return answer.kind === "refused" ? this.#readOutcome(spend, answer.code) : answer;
   }
 
@@ -203,13 +217,14 @@ export class TransferSender {
     const { context } = this;
     const provenLock = locks[0] as ProvenLock;
     const operation = await context.signOperation({ kind: "registerTransfer", spend, provenLock }, 0n);
-    return (await context.ledger.submitOperation(operation, REGISTRATION_TIMEOUT_MILLIS).catch(ignoreCallError))
-      ?.outcome;
+    // A required registration gets the ledger's own timeout, or a slow link would never complete one.
+    const timeoutMillis = context.isOnlyCopy ? REGISTRATION_TIMEOUT_MILLIS : undefined;
+    return (await context.ledger.submitOperation(operation, timeoutMillis).catch(ignoreCallError))?.outcome;
   }
 
   /**
    * Like `#registerTransfer`, for a spend that was signed earlier. Another store may since have paid its request without a
-   * registration, during an outage of the ledger or with release 0.4.0, so this also reads the key's transfers. The result is
+   * registration, as a supposed only copy or with an earlier release, so this also reads the key's transfers. The result is
    * `unverified` if the ledger registers the spend and does not answer that read.
    */
   async #verifyRegistration(payment: Payment) {
@@ -228,16 +243,17 @@ export class TransferSender {
     return isUnverified ? "unverified" : registration;
   }
 
-  /** A transfer does not depend on the ledger. One that the wallet has given up does, because it may have lost its registration. */
-  async #registerAndSubmit(recordKey: string, payment: Payment, isRepeated: boolean) {
-    const { gateways, state } = this.context;
+  /** Only a wallet without copies submits an unregistered transfer, and not one that it has given up, which may have lost its registration. */
+  async #registerAndSubmit(recordKey: string, payment: Payment, isRepeated: boolean, wasAnswered: boolean) {
+    const { gateways, isOnlyCopy, state } = this.context;
     const { spend } = payment.signedSpend;
-    const registration = paysOwner(spend)
-      ? "applied"
-      : await (isRepeated ? this.#verifyRegistration(payment) : this.#registerTransfer(payment));
+    const isAbandoned = () => state.payments.entries.get(recordKey)?.state !== "transfer";
+    const registration =
+      paysOwner(spend) || (wasAnswered && !isAbandoned())
+        ? "applied"
+        : await (isRepeated ? this.#verifyRegistration(payment) : this.#registerTransfer(payment));
     if (registration === "already_registered") return { kind: "refused", code: "conflict" } as const;
-    const isAbandoned = state.payments.entries.get(recordKey)?.state !== "transfer";
-    if (registration === "unverified" || (registration !== "applied" && isAbandoned)) {
+    if (registration === "unverified" || (registration !== "applied" && (!isOnlyCopy || isAbandoned()))) {
       return { kind: "pending" } as const;
     }
     const expectedAmount = sumAmounts(spend.inputs);
@@ -245,10 +261,16 @@ export class TransferSender {
     return gateways.submitPayment(request, new Deadline(TRANSFER_TIMEOUT_MILLIS));
   }
 
-  async #submitTransfer(recordKey: string, payment: Payment, isRepeated: boolean): Promise<TransferOutcome> {
+  /** `wasAnswered` means that its request has had a final result, so a transfer that is not given up was accepted. */
+  async #submitTransfer(
+    recordKey: string,
+    payment: Payment,
+    isRepeated: boolean,
+    wasAnswered = false,
+  ): Promise<TransferOutcome> {
     const { network, state } = this.context;
     const { spend } = payment.signedSpend;
-    const outcome = await this.#registerAndSubmit(recordKey, payment, isRepeated);
+    const outcome = await this.#registerAndSubmit(recordKey, payment, isRepeated, wasAnswered);
     const spendId = computeSpendId(network.networkId, spend);
     if (outcome.kind === "refused" && !isRetryable(outcome.code)) {
       await state.write([

@@ -148,10 +148,11 @@ export class Wallet {
 
   /**
    * Signs the next ranges, without the network. The same invoice gets the same bytes for at least 24 hours, also after a
-   * restart. Later, or with another amount, its payment ID is refused with `payment_id_reused`.
+   * restart. Later, or with another amount, its payment ID is refused with `payment_id_reused`. A restored wallet first needs the
+   * ledger once.
    */
   pay(invoice: Invoice): Promise<Payment> {
-    return this.#wakeWatcherAfter(this.#spends.payInvoice(invoice));
+    return this.#runPayment(() => this.#spends.payInvoice(invoice));
   }
 
   /** Proves the wallet's key to a terminal, without the network. It moves no money, and shows the key, as a payment does. */
@@ -164,7 +165,7 @@ export class Wallet {
    * merchant until that time, but for at most `maxConsentMillis`.
    */
   payOffline(invoice: Invoice): Promise<OfflinePayment> {
-    return this.#wakeWatcherAfter(this.#spends.payOfflineInvoice(invoice));
+    return this.#runPayment(() => this.#spends.payOfflineInvoice(invoice));
   }
 
   /**
@@ -275,6 +276,13 @@ export class Wallet {
 
   #wakeWatcherAfter<T>(call: Promise<T>): Promise<T> {
     return call.finally(() => this.#watcher?.wake());
+  }
+
+  #runPayment<T>(signPayment: () => Promise<T>): Promise<T> {
+    const { earlier, synchronize } = this.#transfers;
+    return this.#wakeWatcherAfter(
+      earlier.lacksPaidInvoices ? earlier.readPaidInvoices(synchronize).then(signPayment) : signPayment(),
+    );
   }
 
   /** The next opening completes whatever `call` has stored before the store failed. */

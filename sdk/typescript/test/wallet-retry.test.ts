@@ -245,10 +245,13 @@ test("a restored wallet signs no transfer while an earlier one has not reached t
 for (const amount of [400n, 1_000n]) {
   for (const mode of ["stale", "synchronized", "synchronized without the index", "stale without the index"]) {
     test(`an older copy pays a request ID once, with amount=${amount} and mode=${mode}`, async (context) => {
-      const { transport, openAfterCrash } = await createWallet(context, 1_000n, 1_000n);
+      const { wallet: original, directory, transport, openAfterCrash } = await createWallet(context, 1_000n, 1_000n);
       transport.startGateways();
       // Both are reopened, and so take equal locks in the same order.
-      const [wallet, copy] = [await openAfterCrash(), await openAfterCrash()];
+      const copy = await openAfterCrash();
+      await original.close();
+      const wallet = await Wallet.open(NETWORK, directory, { transport, isOnlyCopy: true });
+      context.after(() => wallet.close());
       // This copy has been open beside the original, so only the conflict shows it the transfer.
       if (mode === "stale without the index") await copy.synchronize();
       const request = [ANCHORS.ledgerKey, amount, { requestId: "order-1" }] as const;

@@ -26,9 +26,9 @@ type Step = {
   request_id: string;
   expected: string;
   service: Service;
-  known_issue?: string;
+  is_only_copy?: boolean;
 };
-type Scenario = { name: string; locks: number[]; steps: Step[] };
+type Scenario = { name: string; locks: number[]; is_only_copy?: boolean; steps: Step[] };
 
 const LEDGER_PORT = 1;
 const METHOD_IDS_BY_SERVICE: Partial<Record<Service, number>> = {
@@ -67,23 +67,21 @@ class InterruptibleNetwork extends MockNetwork {
 
 class ScenarioRun {
   readonly #transport = new InterruptibleNetwork();
-  readonly #options = { transport: this.#transport, timeoutMillis: 2_000 };
+  readonly #options = { transport: this.#transport, timeoutMillis: 2_000, isOnlyCopy: false };
   readonly #devicesByName = new Map<string, { wallet: Wallet; directory: string }>();
   readonly #spendIdsByRequestId = new Map<string, string>();
   #recoveryCode = "";
 
   constructor(readonly context: TestContext) {}
 
-  async runScenario({ locks, steps }: Scenario): Promise<void> {
+  async runScenario({ locks, steps, is_only_copy: isOnlyCopy = false }: Scenario): Promise<void> {
+    this.#options.isOnlyCopy = isOnlyCopy;
     const wallet = await this.#addDevice("original", (directory) => Wallet.create(NETWORK, directory, this.#options));
     this.#recoveryCode = wallet.takeRecoveryCode() as string;
     this.#transport.startGateways();
     this.#transport.statuses.push(...locks.map((amount) => createLockStatus(wallet.publicKey, BigInt(amount))));
     await wallet.synchronize();
-    for (const step of steps) {
-      const run = this.#runStep(step);
-      await (step.known_issue === undefined ? run : assert.rejects(run, assert.AssertionError));
-    }
+    for (const step of steps) await this.#runStep(step);
   }
 
   async #runStep(step: Step): Promise<unknown> {
@@ -92,7 +90,7 @@ class ScenarioRun {
     const message = JSON.stringify(step);
     switch (step.do) {
       case "copy":
-        return this.#openCopy(step.wallet, "original");
+        return this.#openCopy(step.wallet, "original", step.is_only_copy);
       case "restart":
         return this.#openCopy(step.wallet, step.wallet);
       case "restore":
@@ -104,6 +102,7 @@ class ScenarioRun {
       case "send_concurrently": {
         const wallets = step.wallets.map((name) => this.#devicesByName.get(name)?.wallet as Wallet);
         const outcomes = await Promise.all(wallets.map((sender) => this.#sendTransfer(sender, step)));
+        if (step.expected !== undefined) return assert.deepEqual(new Set(outcomes), new Set([step.expected]), message);
         return assert.equal(outcomes.filter((outcome) => outcome === "accepted").length, 1, `${message}: ${outcomes}`);
       }
       case "tap":
@@ -158,10 +157,10 @@ class ScenarioRun {
     }
   }
 
-  #openCopy(name: string, sourceName: string): Promise<Wallet> {
+  #openCopy(name: string, sourceName: string, isOnlyCopy = this.#options.isOnlyCopy): Promise<Wallet> {
     return this.#addDevice(name, (directory) => {
       cpSync(this.#devicesByName.get(sourceName)?.directory as string, directory, { recursive: true });
-      return Wallet.open(NETWORK, directory, this.#options);
+      return Wallet.open(NETWORK, directory, { ...this.#options, isOnlyCopy });
     });
   }
 

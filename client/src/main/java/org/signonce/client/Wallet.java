@@ -175,7 +175,7 @@ public final class Wallet implements AutoCloseable {
         return loop.environment().callOnLoop(agent::getBalance);
     }
 
-    /** Signs a payment, offline. Concurrent calls get disjoint ranges; an invoice is signed only once. */
+    /** Signs a payment, offline. Concurrent calls get disjoint ranges; an invoice is signed only once. A restored wallet first needs the ledger once. */
     public Payment pay(Invoice invoice) {
         return loop.await(() -> agent.pay(invoice));
     }

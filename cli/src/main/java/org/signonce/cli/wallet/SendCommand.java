@@ -34,10 +34,16 @@ final class SendCommand extends WalletSubcommand {
                     "Commands with one ID send once. Default: that of an unfinished run with the same KEY and N, or a new one.")
     private @Nullable String requestId;
 
+    @Option(
+            names = "--only-copy",
+            description =
+                    "Send even if the ledger does not register the transfer. Another copy of the wallet could then pay the same ID.")
+    private boolean isOnlyCopy;
+
     @Override
     void execute() throws IOException {
         PublicKey recipient = recipientOptions.parseRecipient(this::readNetwork);
-        try (Wallet wallet = openWallet()) {
+        try (Wallet wallet = openWallet(CONFIG.withOnlyCopy(isOnlyCopy))) {
             if (requestId != null) {
                 sendTransfer(wallet, recipient, requestId, false);
             } else {

@@ -14,6 +14,7 @@ import org.signonce.cli.common.NetworkOptions;
 import org.signonce.cli.common.Output;
 import org.signonce.cli.common.TextTable;
 import org.signonce.client.Invoice;
+import org.signonce.client.UnknownOutcomeException;
 import org.signonce.client.Wallet;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.Wait;
@@ -66,7 +67,7 @@ abstract class WalletSubcommand implements Callable<Integer> {
             throw new CommandException(ExitCode.USAGE, "malformed", String.valueOf(exception.getMessage()));
         } catch (DirectoryLockedException exception) {
             throw exception;
-        } catch (StorageException exception) {
+        } catch (StorageException | UnknownOutcomeException exception) {
             throw new CommandException(ExitCode.ERROR, "storage_error", String.valueOf(exception.getMessage()));
         }
     }
@@ -91,7 +92,11 @@ abstract class WalletSubcommand implements Callable<Integer> {
     }
 
     Wallet openWallet() {
-        return Wallet.open(readNetwork(), directory, CONFIG);
+        return openWallet(CONFIG);
+    }
+
+    Wallet openWallet(WalletConfig config) {
+        return Wallet.open(readNetwork(), directory, config);
     }
 
     NetworkDirectory readNetwork() {

@@ -27,6 +27,9 @@ final class FundingRestorer {
     private final WalletStore store;
     private @Nullable CompletableFuture<Void> lastRead;
 
+    /** The movements up to this index have been read. */
+    private long knownIndex;
+
     FundingRestorer(WalletContext context) {
         this.context = context;
         this.store = context.store();
@@ -34,10 +37,18 @@ final class FundingRestorer {
 
     CompletableFuture<Void> readFundings() {
         if (lastRead == null || lastRead.isCompletedExceptionally()) {
-            lastRead = readPages(Long.MAX_VALUE, MAX_PAGE_COUNT);
+            lastRead = readPages(Long.MAX_VALUE, MAX_PAGE_COUNT).thenAccept(index -> knownIndex = index);
         }
         // A wallet that has just generated its key also funds while the ledger's history is unavailable.
         return store.state.mayLackTransfers() ? lastRead : lastRead.exceptionally(_ -> null);
+    }
+
+    /** Like {@link #readFundings}, and also finds those that another open copy has made since the last read. */
+    CompletableFuture<Void> readCurrentFundings() {
+        if (lastRead != null && lastRead.isDone()) {
+            lastRead = null;
+        }
+        return readFundings();
     }
 
     /** Returns the lock of the earlier funding with {@code nonce}, or an empty value if there is none. */
@@ -50,9 +61,10 @@ final class FundingRestorer {
                         .orElseThrow(() -> RequestTable.createReuseError(requestKey)));
     }
 
-    private CompletableFuture<Void> readPages(long maxIndex, int remainingPageCount) {
-        if (maxIndex == 0 || remainingPageCount == 0) {
-            return CompletableFuture.completedFuture(null);
+    /** Completes with the index at which the first page has ended. */
+    private CompletableFuture<Long> readPages(long maxIndex, int remainingPageCount) {
+        if (maxIndex <= knownIndex || remainingPageCount == 0) {
+            return CompletableFuture.completedFuture(maxIndex);
         }
         var query = new MovementQuery(store.state.owner, 0, Long.MAX_VALUE, maxIndex, MovementQuery.MAX_LIMIT);
         return Futures.<CallResult<FundingPage>>capture(
@@ -60,7 +72,8 @@ final class FundingRestorer {
                 .thenCompose(result -> {
                     FundingPage page = result.getOrThrow();
                     page.fundings().forEach(store.history::appendFunding);
-                    return readPages(page.nextMaxIndex(), remainingPageCount - 1);
+                    return readPages(page.nextMaxIndex(), remainingPageCount - 1)
+                            .thenApply(_ -> page.nextMaxIndex());
                 });
     }
 

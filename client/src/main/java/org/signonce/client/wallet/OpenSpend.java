@@ -34,7 +34,7 @@ final class OpenSpend implements Encodable {
     /** The ledger time until which the owner has promised the coins to an offline terminal, or 0. */
     final long consentEndMillis;
 
-    /** Whether a gateway has accepted this transfer. It is not stored. */
+    /** Whether a gateway has accepted this transfer. */
     boolean isAccepted;
 
     /** Whether a refresh has found that this spend did not settle. It is not stored. */
@@ -52,16 +52,19 @@ final class OpenSpend implements Encodable {
     }
 
     static OpenSpend readFrom(ByteReader reader, int version) {
-        return new OpenSpend(
+        var open = new OpenSpend(
                 Spend.readFrom(reader),
                 KINDS.get(reader.readBoundedInt("spend kind", KINDS.size() - 1)),
                 SigningTime.readFrom(reader),
                 version >= 7 ? reader.readVarint() : 0);
+        open.isAccepted = version >= 8 && reader.readBoolean();
+        return open;
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.write(spend).writeVarint(KINDS.indexOf(kind)).write(signingTime).writeVarint(consentEndMillis);
+        writer.writeBoolean(isAccepted);
     }
 
     /**

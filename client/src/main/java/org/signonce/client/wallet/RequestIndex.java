@@ -39,7 +39,7 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
     Optional<CompletableFuture<Spend>> findSpend(String requestKey) {
         return findSignedSpend(requestKey)
                 .or(() -> store.history
-                        .findRefusal(signer.derivePaymentId(requestKey))
+                        .findRefusal(signer.getRequestNonces().derivePaymentId(requestKey))
                         .map(code -> CompletableFuture.failedFuture(new WalletException(
                                 code,
                                 "%s was refused with %s and cost nothing; send it again as a new request"
@@ -47,7 +47,20 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
     }
 
     Optional<CompletableFuture<Spend>> findSignedSpend(String requestKey) {
-        PaymentId paymentId = signer.derivePaymentId(requestKey);
+        return findSignedSpend(signer.getRequestNonces().deriveSeedPaymentId(requestKey))
+                .or(() -> findSignedSpend(signer.getRequestNonces().derivePaymentId(requestKey)));
+    }
+
+    /** A funding with this nonce is the record of its own request. */
+    long selectOperationNonce(String requestKey) {
+        long earlierNonce =
+                signer.getRequestNonces().deriveSeedPaymentId(requestKey).nonceHigh();
+        return store.history.findFunding(earlierNonce).isPresent()
+                ? earlierNonce
+                : signer.getRequestNonces().derivePaymentId(requestKey).nonceHigh();
+    }
+
+    private Optional<CompletableFuture<Spend>> findSignedSpend(PaymentId paymentId) {
         return Optional.ofNullable(store.state.openSpends.get(paymentId))
                 .map(open -> CompletableFuture.completedFuture(open.spend))
                 .or(() -> store.history
@@ -59,13 +72,13 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
     /** Completes with whether the transfer of {@code requestKey} was copied from the ledger. */
     CompletableFuture<Boolean> isRestored(String requestKey) {
         return store.history
-                .findTransfer(signer.derivePaymentId(requestKey))
+                .findTransfer(signer.getRequestNonces().derivePaymentId(requestKey))
                 .map(read -> read.thenApply(record -> record.entry().counterparty() == null))
                 .orElseGet(() -> CompletableFuture.completedFuture(false));
     }
 
     void appendRefusal(String requestKey, WalletException.Code code) {
-        store.history.appendRefusal(signer.derivePaymentId(requestKey), code);
+        store.history.appendRefusal(signer.getRequestNonces().derivePaymentId(requestKey), code);
     }
 
     /** Call this in the event loop turn that stores a new request. */
@@ -79,11 +92,9 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
     private boolean containsKey(String requestKey) {
         return store.state.requests.findRequest(requestKey) != null
                 || store.history
-                        .findPayoutDigest(signer.derivePaymentId(requestKey))
+                        .findPayoutDigest(signer.getRequestNonces().deriveSeedPaymentId(requestKey))
                         .isPresent()
-                || store.history
-                        .findFunding(signer.deriveOperationNonce(requestKey))
-                        .isPresent()
+                || store.history.findFunding(selectOperationNonce(requestKey)).isPresent()
                 || findSpend(requestKey).isPresent()
                 || findSpend(createPayoutKey(requestKey, 0)).isPresent()
                 || findSpend(createLastPayoutKey(requestKey, 0)).isPresent();

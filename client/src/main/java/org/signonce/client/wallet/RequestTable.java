@@ -62,6 +62,22 @@ final class RequestTable implements Encodable {
         return LITERAL_KEY_PREFIX + requestId;
     }
 
+    /** Returns the key that {@code requestId} has unless version 0.3.0 has stored it. It validates nothing. */
+    static String createLiteralKey(String requestId) {
+        String validId = new String(requestId.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+        return (validId.contains("?") ? LITERAL_KEY_PREFIX : KEY_PREFIX) + validId;
+    }
+
+    /** Returns the TypeScript SDK's key of the same request ID, which marks U+FFFD instead of '?'. Returns null for any other {@code key}. */
+    static @Nullable String findSharedKey(String key) {
+        boolean isLiteral = key.startsWith(LITERAL_KEY_PREFIX);
+        if (!isLiteral && (!key.startsWith(KEY_PREFIX) || key.contains("?"))) {
+            return null;
+        }
+        String requestId = key.substring((isLiteral ? LITERAL_KEY_PREFIX : KEY_PREFIX).length());
+        return (requestId.contains("\uFFFD") ? LITERAL_KEY_PREFIX : KEY_PREFIX) + requestId;
+    }
+
     /** Applies to new requests only, so that a stored ID can always be repeated. */
     static void requireVisibleId(String key) {
         for (String prefix : List.of(KEY_PREFIX, LITERAL_KEY_PREFIX)) {

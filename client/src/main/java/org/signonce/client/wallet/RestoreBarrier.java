@@ -27,6 +27,18 @@ record RestoreBarrier(WalletContext context, WalletRefresher refresher, RangeRec
         return refresher.checkOtherStores().thenCompose(_ -> pollLedger(isRequestKnown, deadlineMillis));
     }
 
+    /** Completes at once, unless the wallet is restored and has never read its key's payments. Fails with {@code UNAVAILABLE} while it cannot. */
+    CompletableFuture<?> awaitPaidInvoices() {
+        return context.store().state.lacksPaidInvoices()
+                ? refresher
+                        .readEarlierTransfers()
+                        .exceptionallyCompose(
+                                failure -> explainFailure(
+                                        failure,
+                                        "a restored wallet must read its key's paid invoices from the ledger before it pays; this call signed nothing"))
+                : CompletableFuture.completedFuture(null);
+    }
+
     static CallFailedException createFailure() {
         return new CallFailedException(
                 ErrorCode.UNAVAILABLE,
@@ -34,14 +46,11 @@ record RestoreBarrier(WalletContext context, WalletRefresher refresher, RangeRec
                         + " repeat it later with the same request ID");
     }
 
-    private static CompletableFuture<Boolean> explainFailure(Throwable failure) {
+    private static CompletableFuture<Boolean> explainFailure(Throwable failure, String explanation) {
         if (Futures.unwrap(failure) instanceof CallFailedException cause
                 && cause.getCode().isRetryable()) {
             return CompletableFuture.failedFuture(new CallFailedException(
-                    ErrorCode.UNAVAILABLE,
-                    ("the wallet must read its key's earlier transfers from the ledger before it sends; this call sent nothing,"
-                                    + " so repeat it later with the same request ID (%s)")
-                            .formatted(cause.getMessage())));
+                    ErrorCode.UNAVAILABLE, "%s (%s)".formatted(explanation, cause.getMessage())));
         }
         return CompletableFuture.failedFuture(failure);
     }
@@ -52,7 +61,10 @@ record RestoreBarrier(WalletContext context, WalletRefresher refresher, RangeRec
         }
         return refresher
                 .readEarlierTransfers()
-                .exceptionallyCompose(RestoreBarrier::explainFailure)
+                .exceptionallyCompose(failure -> explainFailure(
+                        failure,
+                        "the wallet must read its key's earlier transfers from the ledger before it sends; this call sent nothing,"
+                                + " so repeat it later with the same request ID"))
                 .thenCompose(isComplete -> {
                     if (isComplete || isRequestKnown.getAsBoolean()) {
                         return CompletableFuture.completedFuture(null);

@@ -8,16 +8,11 @@ import org.signonce.protocol.Payment;
 import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.Spend;
-import org.signonce.protocol.codec.ByteWriter;
-import org.signonce.protocol.crypto.Domain;
-import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
 
 /** Creates a wallet's spends. No signature leaves this class before the spend's offsets are durable. */
 final class SpendSigner {
-    private static final Domain REQUEST_DOMAIN = new Domain("wallet/request");
-
     private final Environment environment;
     private final WalletStore store;
     private final SigningKey key;
@@ -42,16 +37,8 @@ final class SpendSigner {
         return PaymentId.createRandom(0, environment.getRandom());
     }
 
-    /** A transfer with this ID is the record of its own request. The secret key keeps others from guessing {@code requestKey}. */
-    PaymentId derivePaymentId(String requestKey) {
-        Hash nonce = store.state.networkId.hash(
-                REQUEST_DOMAIN, new ByteWriter().writeRaw(key.exportSeed()).writeString(requestKey));
-        return new PaymentId(0, nonce.word0(), nonce.word1());
-    }
-
-    /** A funding with this nonce is the record of its own request. */
-    long deriveOperationNonce(String requestKey) {
-        return derivePaymentId(requestKey).nonceHigh();
+    RequestNonces getRequestNonces() {
+        return new RequestNonces(store.state.networkId, key);
     }
 
     /** Returns the same bytes on every call for a logged spend whose locks the wallet still holds. */

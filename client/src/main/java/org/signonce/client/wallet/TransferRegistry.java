@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
@@ -33,12 +34,28 @@ final class TransferRegistry {
 
     private final WalletContext context;
     private final TransferRestorer restorer;
+    private final boolean isOptional;
     private final List<SignedOperation> queuedOperations = new ArrayList<>();
     private CompletableFuture<List<Registration>> nextSubmission = CompletableFuture.completedFuture(List.of());
 
-    TransferRegistry(WalletContext context, TransferRestorer restorer) {
+    TransferRegistry(WalletContext context, TransferRestorer restorer, boolean isOptional) {
+        this.isOptional = isOptional;
         this.context = context;
         this.restorer = restorer;
+    }
+
+    /** Returns whether a transfer proceeds while its registration is {@link Registration#UNDECIDED}: see {@link WalletConfig#isOnlyCopy}. */
+    boolean isOptional() {
+        return isOptional;
+    }
+
+    /** Never fails, and completes with false if the ledger does not answer promptly. */
+    CompletableFuture<Boolean> isRegistered(PaymentId paymentId) {
+        var query = new RegisteredTransferQuery(context.store().state.owner, paymentId);
+        return Futures.<CallResult<Spend>>capture(callback -> context.ledger().getRegisteredTransfer(query, callback))
+                .thenApply(result -> result instanceof CallResult.Success<Spend>)
+                .applyToEither(
+                        Futures.delay(context.environment(), TIMEOUT).thenApply(_ -> false), Function.identity());
     }
 
     /** Never fails, and does not reveal the signature of {@code payment}. The calls of one event loop turn share a submission. */
@@ -55,7 +72,7 @@ final class TransferRegistry {
 
     /**
      * Like {@link #registerTransfer}, for a spend that was signed earlier. Another store may since have paid its request without a
-     * registration, during an outage of the ledger or with release 0.4.0, so this also reads the key's transfers.
+     * registration, as a supposed only copy or with an earlier release, so this also reads the key's transfers.
      */
     CompletableFuture<Registration> verifyRegistration(Payment payment) {
         Spend spend = payment.spend();
@@ -108,12 +125,16 @@ final class TransferRegistry {
         List<SignedOperation> operations = List.copyOf(queuedOperations);
         queuedOperations.clear();
         List<Registration> undecided = Collections.nCopies(operations.size(), Registration.UNDECIDED);
-        return Futures.<List<Decision>>call(callback -> context.ledger().submitOperations(operations, callback))
+        CompletableFuture<List<Registration>> answer = Futures.<List<Decision>>call(
+                        callback -> context.ledger().submitOperations(operations, callback))
                 .thenApply(decisions ->
                         decisions.stream().map(TransferRegistry::mapDecision).toList())
-                .exceptionally(_ -> undecided)
-                .applyToEither(
-                        Futures.delay(context.environment(), TIMEOUT).thenApply(_ -> undecided), Function.identity());
+                .exceptionally(_ -> undecided);
+        // A required registration gets the ledger client's own timeout, or a slow link would never complete one.
+        return isOptional
+                ? answer.applyToEither(
+                        Futures.delay(context.environment(), TIMEOUT).thenApply(_ -> undecided), Function.identity())
+                : answer;
     }
 
     private static Registration mapDecision(Decision decision) {

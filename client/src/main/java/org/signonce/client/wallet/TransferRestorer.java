@@ -134,7 +134,7 @@ final class TransferRestorer {
 
     private PaymentEvent.Position getNextPosition(int partition) {
         return nextPositionByPartition.getOrDefault(
-                partition, PaymentEvent.Position.createStartOfBatch(state.nextTransferHeight));
+                partition, PaymentEvent.Position.createStartOfBatch(Math.max(1, state.nextTransferHeight)));
     }
 
     private void restoreSpend(Spend spend) {

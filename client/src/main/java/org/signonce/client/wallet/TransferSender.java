@@ -68,7 +68,7 @@ final class TransferSender {
         return outcome;
     }
 
-    /** A transfer does not depend on the ledger. One that the wallet has given up does, because it may have lost its registration. */
+    /** Only a wallet without copies submits an unregistered transfer, and not one that it has given up, which may have lost its registration. */
     private CompletableFuture<PaymentOutcome> registerAndSubmit(
             Payment payment, Function<Payment, CompletableFuture<Registration>> registrar) {
         OpenSpend open = store.state.openSpends.get(payment.spend().paymentId());
@@ -80,7 +80,7 @@ final class TransferSender {
             case OTHER_SPEND -> CompletableFuture.completedFuture(PaymentOutcome.ofRefusal(RefusalCode.CONFLICT));
             case UNVERIFIED -> CompletableFuture.completedFuture(PaymentOutcome.PENDING);
             case UNDECIDED ->
-                open != null && open.isActiveTransfer()
+                registry.isOptional() && open != null && open.isActiveTransfer()
                         ? submitPayment(payment)
                         : CompletableFuture.completedFuture(PaymentOutcome.PENDING);
         });
@@ -117,10 +117,14 @@ final class TransferSender {
         outcomeBySpend.remove(spend);
         OpenSpend open = store.state.openSpends.get(spend.paymentId());
         if (outcome.refusal() == null) {
-            if (open != null) {
-                open.isAccepted |= outcome.isAccepted();
+            if (open == null || open.isAccepted || !outcome.isAccepted()) {
+                return CompletableFuture.completedFuture(outcome);
             }
-            return CompletableFuture.completedFuture(outcome);
+            open.isAccepted = true;
+            // A spend to the owner needs no registration.
+            return open.paysOwner()
+                    ? CompletableFuture.completedFuture(outcome)
+                    : store.commitSpend(open).thenApply(_ -> outcome);
         }
         if (open != null) {
             open.abandonTransfer();

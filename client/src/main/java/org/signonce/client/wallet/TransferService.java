@@ -72,8 +72,23 @@ final class TransferService {
                         .toList()));
     }
 
+    /** A store of release 0.5.0 may have registered the request under its earlier ID. A transfer must then compete for that one. */
+    CompletableFuture<PaymentId> selectPaymentId(String requestKey) {
+        PaymentId earlierId = signer.getRequestNonces().deriveSeedPaymentId(requestKey);
+        return requests.findSpend(requestKey).isPresent()
+                ? CompletableFuture.completedFuture(signer.getRequestNonces().derivePaymentId(requestKey))
+                : registry.isRegistered(earlierId)
+                        .thenApply(isRegistered -> isRegistered
+                                ? earlierId
+                                : signer.getRequestNonces().derivePaymentId(requestKey));
+    }
+
     CompletableFuture<Transfer> send(Payout payout, String requestKey) {
-        PaymentId paymentId = signer.derivePaymentId(requestKey);
+        return send(payout, requestKey, signer.getRequestNonces().derivePaymentId(requestKey));
+    }
+
+    /** {@code paymentId} applies only if nothing is signed for {@code requestKey}. */
+    CompletableFuture<Transfer> send(Payout payout, String requestKey, PaymentId paymentId) {
         PublicKey recipient = payout.recipient();
         long amount = payout.amount();
         // The second lookup finds a concurrent call with the same key.

@@ -14,6 +14,7 @@ import org.signonce.protocol.Lock;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.api.ledger.BankReference;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
@@ -29,7 +30,7 @@ import org.signonce.runtime.rpc.CallFailedException;
  * A wallet as a state machine. Its methods run on the event loop, and their futures complete there. A future fails with
  * {@link WalletException} for a refusal and with {@link CallFailedException} if the ledger is unreachable.
  *
- * <p>{@link #pay} needs no network. A wallet with an empty log finds its locks on the ledger, so restoring from the key
+ * <p>{@link #pay} needs no network, except once after a restore. A wallet with an empty log finds its locks on the ledger, so restoring from the key
  * is {@link #open}, {@link #recordKeyOrigin} and {@link #refresh}.
  */
 public final class WalletAgent {
@@ -68,7 +69,7 @@ public final class WalletAgent {
         finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
         earlierFundings = new FundingRestorer(context);
         refresher = new WalletRefresher(context, timer, poller, funder, finder, earlierFundings);
-        var registry = new TransferRegistry(context, refresher.getRestorer());
+        var registry = new TransferRegistry(context, refresher.getRestorer(), config.isOnlyCopy());
         var sender = new TransferSender(context, router, signer, registry);
         var recovery = new RangeRecovery(context, timer, router);
         restoreBarrier = new RestoreBarrier(context, refresher, recovery);
@@ -93,12 +94,13 @@ public final class WalletAgent {
 
     /**
      * Call this in the turn of {@link #open}; it has an effect only on an empty log. Unless the key is new, the wallet reads its
-     * earlier transfers from the ledger before it sends any.
+     * earlier spends from the ledger before it pays or sends.
      */
     public WalletAgent recordKeyOrigin(boolean isKeyNew) {
         if (store.wasEmpty) {
             state.lacksEarlierTransfers = !isKeyNew;
             state.mayBeOlderCopy = !isKeyNew;
+            state.nextTransferHeight = isKeyNew ? 1 : WalletState.UNREAD_HEIGHT;
             store.saveCheckpoint();
         }
         return this;
@@ -135,9 +137,13 @@ public final class WalletAgent {
     public CompletableFuture<Transfer> send(PublicKey recipient, long amount, String requestId) {
         return Futures.run(() -> {
             var payout = new Payout(recipient, amount);
+            // Both wait for an unreachable ledger at the same time.
+            CompletableFuture<PaymentId> paymentId =
+                    transfers.selectPaymentId(RequestTable.createLiteralKey(requestId));
             return restoreBarrier
                     .awaitEarlierTransfers(() -> requests.containsTransfer(requestId))
-                    .thenCompose(_ -> transfers.send(payout, requests.createKey(requestId, 0)));
+                    .thenCompose(_ -> paymentId)
+                    .thenCompose(id -> transfers.send(payout, requests.createKey(requestId, 0), id));
         });
     }
 
@@ -204,10 +210,10 @@ public final class WalletAgent {
     public CompletableFuture<Lock> fund(long amount, String requestId) {
         return Futures.run(() -> {
             String requestKey = requests.createKey(requestId, 0);
-            long nonce = signer.deriveOperationNonce(requestKey);
-            return earlierFundings
-                    .readFundings()
-                    .thenCompose(_ -> refresher.runAfterRefresh(() -> fundOnce(amount, requestKey, nonce)))
+            return refresher
+                    .runAfterRefresh(() -> earlierFundings
+                            .readCurrentFundings()
+                            .thenCompose(_ -> fundOnce(amount, requestKey, requests.selectOperationNonce(requestKey))))
                     .whenComplete((_, failure) -> {
                         if (failure == null || Futures.unwrap(failure) instanceof WalletException) {
                             state.requests.markAnswered(requestKey);
@@ -270,7 +276,10 @@ public final class WalletAgent {
     private CompletableFuture<Payment> payInvoice(Invoice invoice, boolean givesConsent) {
         return Futures.run(() -> state.openSpends.containsKey(invoice.paymentId())
                 ? signInvoice(invoice, givesConsent)
-                : funds.runWithFunds(invoice.amount(), () -> signInvoice(invoice, givesConsent)));
+                : restoreBarrier
+                        .awaitPaidInvoices()
+                        .thenCompose(
+                                _ -> funds.runWithFunds(invoice.amount(), () -> signInvoice(invoice, givesConsent))));
     }
 
     /** A consent that ends before the last ledger time promises nothing, but must still select unexpired locks. */

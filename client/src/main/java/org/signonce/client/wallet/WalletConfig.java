@@ -15,19 +15,31 @@ import org.signonce.protocol.Arguments;
  * @param releaseDelay how long after signing the wallet has unsettled coins released. A release fails a tap that is still in
  *     progress, so this must exceed the terminals' timeout
  * @param maxConsentDuration the longest time for which the wallet keeps coins for an offline terminal; 0 refuses every offline invoice
+ * @param isOnlyCopy lets a transfer proceed after 2 s without its registration on the ledger, and so during an outage. Off by default, because
+ *     another copy of the wallet could then pay the same request ID; set it only if none is ever used. See journal/bugs/unregistered-transfer-paid-twice.md
  */
 public record WalletConfig(
         boolean automaticMaintenance,
         long topUpThreshold,
         @Nullable Integer preferredCommitteeId,
         Duration releaseDelay,
-        Duration maxConsentDuration) {
+        Duration maxConsentDuration,
+        boolean isOnlyCopy) {
     public static final WalletConfig DEFAULT = new WalletConfig(true, 0, null);
 
     public WalletConfig {
         Arguments.requireNonNegative("topUpThreshold", topUpThreshold);
         Arguments.requireInRange("releaseDelay in seconds", releaseDelay.toSeconds(), 1, 86_400);
         Arguments.requireInRange("maxConsentDuration in seconds", maxConsentDuration.toSeconds(), 0, 7 * 86_400);
+    }
+
+    public WalletConfig(
+            boolean automaticMaintenance,
+            long topUpThreshold,
+            @Nullable Integer preferredCommitteeId,
+            Duration releaseDelay,
+            Duration maxConsentDuration) {
+        this(automaticMaintenance, topUpThreshold, preferredCommitteeId, releaseDelay, maxConsentDuration, false);
     }
 
     public WalletConfig(
@@ -43,22 +55,32 @@ public record WalletConfig(
     }
 
     public WalletConfig withAutomaticMaintenance(boolean enabled) {
-        return new WalletConfig(enabled, topUpThreshold, preferredCommitteeId, releaseDelay, maxConsentDuration);
+        return new WalletConfig(
+                enabled, topUpThreshold, preferredCommitteeId, releaseDelay, maxConsentDuration, isOnlyCopy);
     }
 
     public WalletConfig withTopUpThreshold(long amount) {
-        return new WalletConfig(automaticMaintenance, amount, preferredCommitteeId, releaseDelay, maxConsentDuration);
+        return new WalletConfig(
+                automaticMaintenance, amount, preferredCommitteeId, releaseDelay, maxConsentDuration, isOnlyCopy);
     }
 
     public WalletConfig withPreferredCommitteeId(@Nullable Integer committeeId) {
-        return new WalletConfig(automaticMaintenance, topUpThreshold, committeeId, releaseDelay, maxConsentDuration);
+        return new WalletConfig(
+                automaticMaintenance, topUpThreshold, committeeId, releaseDelay, maxConsentDuration, isOnlyCopy);
     }
 
     public WalletConfig withReleaseDelay(Duration delay) {
-        return new WalletConfig(automaticMaintenance, topUpThreshold, preferredCommitteeId, delay, maxConsentDuration);
+        return new WalletConfig(
+                automaticMaintenance, topUpThreshold, preferredCommitteeId, delay, maxConsentDuration, isOnlyCopy);
     }
 
     public WalletConfig withMaxConsentDuration(Duration duration) {
-        return new WalletConfig(automaticMaintenance, topUpThreshold, preferredCommitteeId, releaseDelay, duration);
+        return new WalletConfig(
+                automaticMaintenance, topUpThreshold, preferredCommitteeId, releaseDelay, duration, isOnlyCopy);
+    }
+
+    public WalletConfig withOnlyCopy(boolean enabled) {
+        return new WalletConfig(
+                automaticMaintenance, topUpThreshold, preferredCommitteeId, releaseDelay, maxConsentDuration, enabled);
     }
 }

@@ -37,6 +37,9 @@ final class WalletState implements Encodable {
     /** Bounds the tracked spends. The unsettled coins of an older one are recovered as a gap of their lock. */
     private static final int MAX_OPEN_SPENDS = 100_000;
 
+    /** The {@link #nextTransferHeight} of a restored wallet that has not read its key's spends yet. */
+    static final long UNREAD_HEIGHT = 0;
+
     final NetworkId networkId;
     final PublicKey owner;
     final Map<Hash, HeldLock> locks = new LinkedHashMap<>();
@@ -218,6 +221,11 @@ final class WalletState implements Encodable {
     /** Returns whether a new transfer could repeat one that another store of the key has made. */
     boolean mayLackTransfers() {
         return lacksEarlierTransfers || mayBeOlderCopy;
+    }
+
+    /** Returns whether the key may have paid any invoice before this wallet was restored. */
+    boolean lacksPaidInvoices() {
+        return nextTransferHeight == UNREAD_HEIGHT;
     }
 
     void recordForeignOffset() {

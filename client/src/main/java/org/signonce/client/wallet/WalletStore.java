@@ -21,18 +21,19 @@ import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
 /**
- * A wallet's log: checkpoints of the whole state, each followed by one small record per signed spend. The digests of
+ * A wallet's log: checkpoints of the whole state, each followed by one small record per signed or accepted spend. The digests of
  * older invoices are in a snapshot, so that checkpoints stay small.
  */
 final class WalletStore {
     private static final String LOG_NAME = "wallet";
     private static final String ARCHIVE_NAME = "paid-invoices";
 
-    /** Versions 2 to 8 extend the checkpoint, and version 7 also each spend. Records of earlier versions are still read. */
+    /** Versions 2 to 8 extend the checkpoint, and versions 7 and 8 also each spend. Records of earlier versions are still read. */
     private static final int VERSION = 8;
 
     private static final int FIRST_VERSION_WITH_HISTORY = 4;
     private static final int FIRST_VERSION_WITH_TRANSFER_HEIGHT = 6;
+    private static final int FIRST_VERSION_WITH_UNREAD_HEIGHT = 8;
     private static final int MAX_SPENDS_PER_CHECKPOINT = 10_000;
     private static final int MAX_RECENT_INVOICES = 1_024;
 
@@ -90,10 +91,21 @@ final class WalletStore {
         if (checkpoint.version() < FIRST_VERSION_WITH_TRANSFER_HEIGHT && !state.lacksEarlierTransfers) {
             state.nextTransferHeight = Math.max(1, parameters.getFirstHeightAtOrAfter(clock.ledgerTimeMillis()));
         }
+        if (checkpoint.version() < FIRST_VERSION_WITH_UNREAD_HEIGHT
+                && state.lacksEarlierTransfers
+                && state.nextTransferHeight == 1) {
+            state.nextTransferHeight = WalletState.UNREAD_HEIGHT;
+        }
         savedState = state.encode();
         savedTimeMillis = clock.ledgerTimeMillis();
-        records.forEach(record ->
-                state.addSpend(record.body().readFully(reader -> OpenSpend.readFrom(reader, record.version()))));
+        for (LogRecord record : records) {
+            OpenSpend open = record.body().readFully(reader -> OpenSpend.readFrom(reader, record.version()));
+            if (open.isAccepted) {
+                state.openSpends.replace(open.spend.paymentId(), open);
+            } else {
+                state.addSpend(open);
+            }
+        }
         spendsSinceCheckpoint = records.size();
     }
 
@@ -132,6 +144,16 @@ final class WalletStore {
     /** Applies a spend whose locks are all in the last checkpoint. Its signature must wait for {@link #awaitDurable}. */
     void appendSpend(OpenSpend open) {
         state.addSpend(open);
+        writeSpend(open);
+    }
+
+    /** Completes when the acceptance of the tracked transfer {@code open} is durable, so that its repetition needs no ledger. */
+    CompletableFuture<Void> commitSpend(OpenSpend open) {
+        writeSpend(open);
+        return awaitDurable();
+    }
+
+    private void writeSpend(OpenSpend open) {
         savedState = new byte[0];
         if (++spendsSinceCheckpoint > MAX_SPENDS_PER_CHECKPOINT) {
             saveCheckpoint();

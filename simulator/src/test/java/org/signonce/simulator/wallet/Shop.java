@@ -240,8 +240,12 @@ final class Shop {
 
     /** Opens a copy of the device's disk on another machine. */
     Device copyWallet(Device device) {
+        return copyWallet(device, MANUAL);
+    }
+
+    Device copyWallet(Device device, WalletConfig config) {
         await(device.wallet.awaitDurable());
-        Device copy = restoreWallet(device.key, MANUAL);
+        Device copy = restoreWallet(device.key, config);
         copy.machine.losePower();
         copy.machine.replaceDisk(device.machine.getDisk().copyDurable());
         copy.restartAfterPowerLoss();

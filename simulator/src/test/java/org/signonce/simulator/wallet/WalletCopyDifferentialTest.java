@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.wallet.Transfer;
+import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -21,7 +22,7 @@ import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.rpc.CallFailedException;
 
 /**
- * Three open copies of a wallet get the same request IDs at random, while the ledger answers. The model is a map from each ID to its
+ * Three open copies of a wallet get the same request IDs at random, while some of the calls are lost. The model is a map from each ID to its
  * one final answer: a paid spend or a refusal.
  */
 class WalletCopyDifferentialTest {
@@ -34,12 +35,21 @@ class WalletCopyDifferentialTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void everyRequestHasOneFinalAnswerAndIsPaidAtMostOnce(long seed) {
-        new Run(seed).compareWithModel();
+        new Run(seed, Shop.MANUAL).compareWithModel();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void copiesMatchTheModelThroughOutagesOfTheRegistration(long seed) {
+        Run run = new Run(seed, Shop.MANUAL);
+        run.lostMethods = List.of(
+                LedgerMethods.SUBMIT_OPERATIONS, LedgerMethods.SUBMIT_OPERATIONS, LedgerMethods.SUBMIT_CERTIFICATES);
+        run.compareWithModel();
     }
 
     @Test
     void walletsThatRegisterNoTransferDifferFromTheModel() {
-        Run run = new Run(1);
+        Run run = new Run(1, Shop.MANUAL.withOnlyCopy(true));
         run.shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
 
         assertThatThrownBy(run::compareWithModel).hasMessageContaining("final answer of order-");
@@ -47,16 +57,18 @@ class WalletCopyDifferentialTest {
 
     private static final class Run {
         final Shop shop;
+        List<Method<?, ?>> lostMethods = List.of(
+                LedgerMethods.SUBMIT_CERTIFICATES, GuarantorMethods.GET_OFFSETS, LedgerMethods.GET_REGISTERED_TRANSFER);
         private final Random random;
         private final List<Shop.Device> devices = new ArrayList<>();
         private final Map<String, String> answersByRequestId = new HashMap<>();
         private Cancellable loss = Cancellable.NONE;
 
-        Run(long seed) {
+        Run(long seed, WalletConfig config) {
             shop = new Shop(seed);
             random = new Random(seed);
-            Shop.Device original = shop.createWallet(Shop.MANUAL).fundLocks(FUNDS / 2, FUNDS / 2);
-            devices.addAll(List.of(original, shop.copyWallet(original), shop.copyWallet(original)));
+            Shop.Device original = shop.createWallet(config).fundLocks(FUNDS / 2, FUNDS / 2);
+            devices.addAll(List.of(original, shop.copyWallet(original, config), shop.copyWallet(original, config)));
             devices.forEach(device -> shop.await(device.wallet.refresh()));
         }
 
@@ -89,11 +101,7 @@ class WalletCopyDifferentialTest {
                 case 2 -> device.restartAfterPowerLoss();
                 case 3 -> {
                     loss.cancel();
-                    Method<?, ?> method = List.of(
-                                    LedgerMethods.SUBMIT_CERTIFICATES,
-                                    GuarantorMethods.GET_OFFSETS,
-                                    LedgerMethods.GET_REGISTERED_TRANSFER)
-                            .get(random.nextInt(3));
+                    Method<?, ?> method = lostMethods.get(random.nextInt(lostMethods.size()));
                     loss = shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(method));
                 }
                 case 4 -> sendConcurrently(List.of(device), requestIndex);

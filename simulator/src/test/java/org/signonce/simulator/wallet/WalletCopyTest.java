@@ -107,12 +107,13 @@ class WalletCopyTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void spendThatLostItsCoinsToTheSameRequestIsNotReportedAsRefused(boolean restarts) {
-        Shop.Device copy = shop.copyWallet(original.fundLocks(1_000));
+        Shop.Device sender = shop.createWallet(Shop.MANUAL.withOnlyCopy(true));
+        Shop.Device copy = shop.copyWallet(sender.fundLocks(1_000));
         shop.await(copy.wallet.refresh());
         Cancellable registrationLoss = shop.simulation
                 .getNetwork()
                 .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
-        Transfer first = sendOrder(original, 400);
+        Transfer first = sendOrder(sender, 400);
         shop.runBatches(15);
         registrationLoss.cancel();
         Cancellable loss = dropTransferAndOffsetReads();

@@ -16,6 +16,8 @@ import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.storage.CorruptDataException;
 
 /** An invoice is paid once, however long ago its spend was forgotten. */
@@ -43,13 +45,37 @@ class WalletInvoiceTest {
         assertThat(shop.await(device.wallet.pay(ofAnotherMerchant)).id()).isNotEqualTo(payment.id());
     }
 
-    /** A restored wallet that cannot read its earlier payments does not know the invoice. */
     @Test
-    void gatewayRefusesAnInvoiceThatARestoredWalletSignsAgain() {
+    void restoredWalletPaysNothingUntilItHasReadThePaidInvoices() {
+        Spend paid = device.payAccepted(280).spend();
+        var invoice = new Invoice(paid.payee().key(), 280, paid.paymentId());
+        Cancellable outage =
+                shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.READ_TRANSFERS));
+        Shop.Device restored = shop.restoreWallet(device.key, Shop.MANUAL);
+        restored.synchronizeRepeatedly(3, 99_720);
+        shop.await(restored.wallet.awaitDurable());
+        restored.restartAfterPowerLoss();
+
+        assertThatThrownBy(() -> shop.await(restored.wallet.pay(invoice)))
+                .extracting("code")
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        outage.cancel();
+        assertThatThrownBy(() -> shop.await(restored.wallet.pay(invoice)))
+                .extracting("code")
+                .isEqualTo(WalletException.Code.PAYMENT_ID_REUSED);
+        shop.await(restored.wallet.awaitDurable());
+        restored.restartAfterPowerLoss();
+        shop.isolate("ledger");
+        restored.payAccepted(100);
+    }
+
+    /** An older copy that cannot read the later payments does not know the invoice. */
+    @Test
+    void gatewayRefusesAnInvoiceThatAnOlderCopySignsAgain() {
+        Shop.Device restored = shop.copyWallet(device);
         Spend paid = device.payAccepted(280).spend();
         device.machine.losePower();
         shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.READ_TRANSFERS));
-        Shop.Device restored = shop.restoreWallet(device.key, Shop.MANUAL);
         restored.synchronizeRepeatedly(3, 99_720);
         Payment repeated =
                 shop.await(restored.wallet.pay(new Invoice(paid.payee().key(), 280, paid.paymentId())));

@@ -312,7 +312,7 @@ class WalletLifeCycleTest {
     void sendsFromANewerLockWhenAnotherExpiresWhileTheLedgerIsUnreachable() {
         Shop shop = new Shop(
                 1, NetworkScenario.createScripted(1, Behavior.HONEST, NetworkScenario.ACCEPT_MARGIN_MILLIS + 60_000));
-        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(10);
+        Shop.Device device = shop.createWallet(Shop.MANUAL.withOnlyCopy(true)).fundLocks(10);
         shop.simulation.runFor(Duration.ofSeconds(40));
         device.fundLocks(1_000);
         shop.simulation

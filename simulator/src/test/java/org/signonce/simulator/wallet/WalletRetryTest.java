@@ -287,8 +287,8 @@ class WalletRetryTest {
 
         assertThatThrownBy(() -> shop.await(restored.wallet.sendAll(payouts, "wages")))
                 .isInstanceOf(CallFailedException.class);
-        restored.payAccepted(100);
         loss.cancel();
+        restored.payAccepted(100);
 
         assertThat(shop.await(restored.wallet.sendAll(payouts, "wages"))).allMatch(Payout.Result::isAccepted);
         assertThat(restored.wallet.getBalance().spendable()).isEqualTo(600);

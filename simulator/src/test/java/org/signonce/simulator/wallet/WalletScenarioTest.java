@@ -1,7 +1,6 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.signonce.client.wallet.Transfer;
+import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
@@ -32,10 +32,10 @@ class WalletScenarioTest {
     private final OldLedgerFixture ledger = new OldLedgerFixture(/* isUpgraded= */ true);
     private final Shop shop = new Shop(ledger.createTestbed());
     private final SimulatedNetwork network = shop.simulation.getNetwork();
-    private final Shop.Device original = shop.createWallet(Shop.MANUAL);
-    private final Map<String, Shop.Device> devicesByName = new HashMap<>(Map.of("original", original));
+    private final Map<String, Shop.Device> devicesByName = new HashMap<>();
     private final Map<String, Spend> spendsByRequestId = new HashMap<>();
     private final List<Cancellable> outages = new ArrayList<>();
+    private WalletConfig config = Shop.MANUAL;
 
     static Stream<Named<JsonNode>> listScenarios() {
         return Json.read(Path.of("..", "sdk", "wallet-scenarios.json"), JsonNode.class)
@@ -47,23 +47,26 @@ class WalletScenarioTest {
     @ParameterizedTest
     @MethodSource("listScenarios")
     void meetsTheExpectationOfEachStep(JsonNode scenario) {
-        original.fundLocks(
-                scenario.get("locks").valueStream().mapToLong(JsonNode::asLong).toArray());
-        for (JsonNode step : scenario.get("steps")) {
-            if (step.has("known_issue")) {
-                expectFailure(step.get("known_issue").asText(), () -> runStep(step));
-            } else {
-                runStep(step);
-            }
-        }
+        config = config.withOnlyCopy(scenario.path("is_only_copy").asBoolean());
+        devicesByName.put("original", shop.createWallet(config));
+        getDevice("original")
+                .fundLocks(scenario.get("locks")
+                        .valueStream()
+                        .mapToLong(JsonNode::asLong)
+                        .toArray());
+        scenario.get("steps").forEach(this::runStep);
     }
 
     private void runStep(JsonNode step) {
         String name = step.path("wallet").asText();
         long amount = step.path("amount").asLong();
         switch (step.get("do").asText()) {
-            case "copy" -> devicesByName.put(name, shop.copyWallet(original));
-            case "restore" -> devicesByName.put(name, shop.restoreWallet(original.key, Shop.MANUAL));
+            case "copy" ->
+                devicesByName.put(
+                        name,
+                        shop.copyWallet(
+                                getDevice("original"), step.has("is_only_copy") ? config.withOnlyCopy(true) : config));
+            case "restore" -> devicesByName.put(name, shop.restoreWallet(getDevice("original").key, config));
             case "restart" -> {
                 shop.await(getDevice(name).wallet.awaitDurable());
                 getDevice(name).restartAfterPowerLoss();
@@ -72,15 +75,17 @@ class WalletScenarioTest {
                 assertThat(sendTransfers(List.of(name), step))
                         .as(step.toString())
                         .containsExactly(step.get("expected").asText());
-            case "send_concurrently" ->
-                assertThat(sendTransfers(
-                                step.get("wallets")
-                                        .valueStream()
-                                        .map(JsonNode::asText)
-                                        .toList(),
-                                step))
-                        .as(step.toString())
-                        .containsOnlyOnce("accepted");
+            case "send_concurrently" -> {
+                List<String> outcomes = sendTransfers(
+                        step.get("wallets").valueStream().map(JsonNode::asText).toList(), step);
+                if (step.has("expected")) {
+                    assertThat(outcomes)
+                            .as(step.toString())
+                            .containsOnly(step.get("expected").asText());
+                } else {
+                    assertThat(outcomes).as(step.toString()).containsOnlyOnce("accepted");
+                }
+            }
             case "tap" -> getDevice(name).payAccepted(amount);
             case "abandon_tap" -> getDevice(name).signUnusedPayment(amount);
             case "synchronize" -> shop.await(getDevice(name).wallet.synchronize());
