@@ -112,7 +112,7 @@ export class History {
   }
 
   #isOpenHold(id: Hex): boolean {
-    return this.#describeHold(id)?.state === "open" && this.findEntry(id)?.status !== "failed";
+    return this.#describeHold(id)?.state === "open";
   }
 
   /** Removes and returns the IDs before the newest `MAX_HISTORY_LENGTH`. An open hold stays, because a sweep counts it. */
@@ -125,8 +125,12 @@ export class History {
   #describeHold(id: Hex): HistoryEntry["hold"] {
     const spend = this.spends.entries.get(id);
     if (spend === undefined || !isHold(spend)) return undefined;
+    const durationSeconds = getHoldSeconds(spend.paymentId);
     const record = this.holds.entries.get(id) ?? { state: "open", returnedAmount: 0n };
-    return { ...record, durationSeconds: getHoldSeconds(spend.paymentId) };
+    // A refused or reversed hold is not looked up again.
+    return record.state === "open" && this.findEntry(id)?.status === "failed"
+      ? { state: "canceled", returnedAmount: sumAmounts(spend.inputs), durationSeconds }
+      : { ...record, durationSeconds };
   }
 
   findEntry(id: Hex): StoredEntry | undefined {

@@ -3,10 +3,11 @@ import { bankReferenceCodec, type SupplyChange } from "./ledger.js";
 import { amountCodec, sumAmounts } from "./objects.js";
 import { Deadline, sleep } from "./retry.js";
 import { CallError } from "./transport.js";
+import { isConsumed } from "./wallet-balance.js";
 import type { WalletContext } from "./wallet-context.js";
 import { requireUnrestricted, WalletError } from "./wallet-error.js";
 import { listSpendableRanges, planSpends } from "./wallet-selection.js";
-import { getMaximum, getSpend } from "./wallet-state.js";
+import { getMaximum, getSpend, paysOwner } from "./wallet-state.js";
 import type { TransferSender } from "./wallet-transfers.js";
 
 const WAIT_SLACK_MILLIS = 10_000;
@@ -47,24 +48,38 @@ function sumArrivingAmount(transfers: TransferSender): bigint {
   return transfers.context.state.getSummary().incoming + sumAmounts(withdrawals.flatMap(({ inputs }) => inputs));
 }
 
+/** Returns the amount of the wallet's failed spends to itself, whose coins await their release. */
+function sumReturningAmount({ state }: WalletContext): bigint {
+  const spends = [...state.payments.entries.values()].filter((record) => record.state === "tap").map(getSpend);
+  const moves = spends.filter(
+    (spend) => paysOwner(spend) && spend.paymentId.terminalId === 0n && !isConsumed(state, spend),
+  );
+  return sumAmounts(moves.flatMap(({ inputs }) => inputs));
+}
+
 /** Returns false if the wallet has too little. */
 async function gatherFunds(transfers: TransferSender, amount: bigint): Promise<boolean> {
   const { context } = transfers;
   const { batchIntervalMillis, confirmationDepth } = context.network;
   const deadline = new Deadline(2 * Number((confirmationDepth + 1n) * batchIntervalMillis) + WAIT_SLACK_MILLIS);
+  const initialReturningAmount = sumReturningAmount(context);
   for (;;) {
     await transfers.synchronize();
     requireUnrestricted(context.state.restriction);
     const { account, spendable, pending } = context.getBalance();
     if (account >= amount) return true;
-    if (account + spendable + pending < amount) return false;
+    const usableAmount = account + spendable + pending;
+    const returningAmount = sumReturningAmount(context);
+    if (usableAmount + returningAmount < amount) return false;
     if (deadline.remainingMillis === 0) {
       throw new CallError(
         "UNAVAILABLE",
         `nothing is redeemed yet, because only ${account} of ${amount} has reached the account; repeat it with the same reference`,
       );
     }
-    await withdrawCoins(transfers, amount - account - sumArrivingAmount(transfers));
+    // After a failed withdrawal, as without gateways, each further one would only block more coins.
+    if (usableAmount >= amount && returningAmount <= initialReturningAmount)
+      await withdrawCoins(transfers, amount - account - sumArrivingAmount(transfers));
     await sleep(POLL_INTERVAL_MILLIS);
   }
 }

@@ -1,10 +1,13 @@
 import type { Hex } from "./codec.js";
 import { computeOperationId } from "./ledger.js";
-import { sumAmounts } from "./objects.js";
+import { type Spend, sumAmounts } from "./objects.js";
 import { validatePublicKey } from "./public-key.js";
 import { computeBackoffMillis, type Deadline, sleep } from "./retry.js";
+import { CallError } from "./transport.js";
 import type { WalletContext } from "./wallet-context.js";
 import { requireUnrestricted } from "./wallet-error.js";
+import { recordHolds } from "./wallet-holds.js";
+import { reachesPayee } from "./wallet-refresh.js";
 import { listSpendableRanges, planSpends } from "./wallet-selection.js";
 import type { TransferSender } from "./wallet-transfers.js";
 
@@ -15,25 +18,45 @@ export type SweepResult = {
   remainingAmount: bigint;
 };
 
-async function sendLocks(transfers: TransferSender, recipient: Hex): Promise<Hex[]> {
+async function sendLocks(transfers: TransferSender, recipient: Hex): Promise<Spend[]> {
   const { context } = transfers;
   const planAll = () =>
     planSpends(listSpendableRanges(context.state.listUnrecalledLocks(), context.computeMinFallbackTime()));
   if (planAll().length === 0) return [];
   const terms = await context.chooseTerms(recipient, () => false);
-  const outcomes = await Promise.all(planAll().map(() => transfers.sendInputs(() => planAll()[0], terms)));
-  return outcomes.flatMap((outcome) => outcome?.spendId ?? []);
+  const spends: Spend[] = [];
+  const recordSpend = (spend: Spend) => {
+    spends.push(spend);
+    return [];
+  };
+  await Promise.all(planAll().map(() => transfers.sendInputs(() => planAll()[0], terms, recordSpend)));
+  return spends;
 }
 
-async function sendAccount(context: WalletContext, recipient: Hex): Promise<Hex[]> {
+async function sendAccount(context: WalletContext, recipient: Hex): Promise<bigint> {
   const { ledger, network, state } = context;
   const amount = context.getBalance().account;
-  if (amount === 0n) return [];
+  if (amount === 0n) return 0n;
   const transfer = await context.signOperation({ kind: "transfer", payee: recipient, amount });
-  if ((await ledger.submitOperation(transfer)).outcome !== "applied") return [];
+  if ((await ledger.submitOperation(transfer)).outcome !== "applied") return 0n;
   const id = computeOperationId(network.networkId, transfer.body);
   await state.write(state.history.addEntry({ id, kind: "sent", status: "completed", amount, counterparty: recipient }));
-  return [id];
+  return amount;
+}
+
+/** Asks the ledger, because the read of a restored key's payments can evict the sweep's own entries from the history. */
+async function sumPaidSpends({ ledger }: WalletContext, spends: readonly Spend[]): Promise<bigint> {
+  const details = await ledger.getSpendDetails(spends);
+  return sumAmounts(details.flatMap((status, index) => (reachesPayee(status) ? (spends[index] as Spend).inputs : [])));
+}
+
+/** A synchronization waits only briefly for the key's payments, any of which may be an open hold. */
+async function readHolds({ context, earlier }: TransferSender): Promise<void> {
+  await earlier.readCurrentTransfers().catch((error) => {
+    // Other remaining funds already call for a repetition.
+    if (!(error instanceof CallError) || sumFunds(context) === 0n) throw error;
+  });
+  await recordHolds(context);
 }
 
 function sumFunds(context: WalletContext): bigint {
@@ -68,12 +91,15 @@ export async function sweepWallet(
   const { context } = transfers;
   const recipient = validatePublicKey(recipientText);
   if (recipient === context.owner) throw new RangeError("recipient must be the key of another wallet");
-  const ids: Hex[] = [];
+  const spends: Spend[] = [];
+  let accountAmount = 0n;
   await transfers.synchronize();
   for (let roundIndex = 0; ; roundIndex++) {
     requireUnrestricted(context.state.restriction);
-    ids.push(...(await sendLocks(transfers, recipient)), ...(await sendAccount(context, recipient)));
+    spends.push(...(await sendLocks(transfers, recipient)));
+    accountAmount += await sendAccount(context, recipient);
     await transfers.synchronize();
+    await readHolds(transfers);
     // The rest of a hold that closes after this is not in the funds yet.
     const heldAmount = sumHolds(context);
     const isEmpty = sumFunds(context) === 0n && (await verifyEmptyWallet(transfers));
@@ -81,8 +107,7 @@ export async function sweepWallet(
     const { awaitingReclaim, reserved, owed } = context.getBalance();
     const isBlocked = remainingAmount === awaitingReclaim + reserved || deadline.remainingMillis === 0;
     if (isEmpty || (remainingAmount > 0n && isBlocked)) {
-      const entries = ids.flatMap((id) => context.state.history.findEntry(id) ?? []);
-      const sentAmount = sumAmounts(entries.filter(({ status }) => status === "completed"));
+      const sentAmount = accountAmount + (await sumPaidSpends(context, spends));
       return { sentAmount, remainingAmount: remainingAmount + owed + heldAmount };
     }
     await sleep(Math.min(computeBackoffMillis(roundIndex), deadline.remainingMillis));

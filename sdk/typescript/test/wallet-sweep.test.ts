@@ -2,7 +2,11 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { isHold, toHoldNonce } from "../src/holds.js";
 import type { SpendDetails } from "../src/ledger.js";
-import type { Spend } from "../src/objects.js";
+import { computeSpendId, type Spend } from "../src/objects.js";
+import { CallError } from "../src/transport.js";
+import { Wallet } from "../src/wallet.js";
+import { History } from "../src/wallet-history.js";
+import { createDirectory, failCall } from "./fixtures.js";
 import { ANCHORS } from "./vectors.js";
 import {
   createInvoice,
@@ -11,6 +15,8 @@ import {
   EMPTY_ACCOUNT,
   GET_ACCOUNT_DETAILS,
   GET_SPEND_DETAILS,
+  NETWORK,
+  READ_TRANSFERS,
   SUBMIT_OPERATIONS,
 } from "./wallet-fixtures.js";
 
@@ -51,7 +57,28 @@ test("a sweep reports a merchant's debt as remaining", async (context) => {
   assert.deepEqual(await wallet.sweep(ANCHORS.ledgerKey), { sentAmount: 100n, remainingAmount: 300n });
 });
 
-test("a sweep is not finished while a hold is open", async (context) => {
+test("a sweep reports what it has sent although the history evicts its entries", async (context) => {
+  const { wallet, transport } = await createWallet(context, 100n);
+  transport.startGateways();
+  context.mock.method(History.prototype, "addEntry", () => []);
+
+  assert.deepEqual(await wallet.sweep(ANCHORS.ledgerKey), { sentAmount: 100n, remainingAmount: 0n });
+});
+
+test("the history shows a reversed hold as canceled", async (context) => {
+  const { wallet, transport } = await createWallet(context, 1_000n);
+  const invoice = createInvoice(400n);
+  invoice.paymentId.nonce = toHoldNonce(invoice.paymentId.nonce, 3_600);
+  const payment = await wallet.pay(invoice);
+  transport.voidedIds.add(computeSpendId(NETWORK.networkId, payment.signedSpend.spend));
+  transport.submit(payment);
+  await wallet.synchronize();
+
+  const { status, hold } = wallet.getHistory().find(({ kind }) => kind === "payment") ?? {};
+  assert.deepEqual([status, hold], ["failed", { state: "canceled", returnedAmount: 400n, durationSeconds: 3_600 }]);
+});
+
+test("a sweep is not finished while a hold is open, or a restored wallet cannot read its holds", async (context) => {
   const { wallet, transport } = await createWallet(context, 1_000n);
   transport.startGateways();
   const invoice = createInvoice(400n);
@@ -64,4 +91,13 @@ test("a sweep is not finished while a hold is open", async (context) => {
     );
 
   assert.deepEqual(await wallet.sweep(ANCHORS.ledgerKey), { sentAmount: 600n, remainingAmount: 400n });
+
+  const readTransfers = transport.handlers[READ_TRANSFERS] as () => unknown;
+  transport.handlers[READ_TRANSFERS] = failCall;
+  const recoveryCode = wallet.takeRecoveryCode() as string;
+  const restored = await Wallet.restore(NETWORK, createDirectory(), recoveryCode, { transport, timeoutMillis: 2_000 });
+  context.after(() => restored.close());
+  await assert.rejects(restored.sweep(ANCHORS.ledgerKey), CallError);
+  transport.handlers[READ_TRANSFERS] = readTransfers;
+  assert.deepEqual(await restored.sweep(ANCHORS.ledgerKey), { sentAmount: 0n, remainingAmount: 400n });
 });

@@ -196,12 +196,28 @@ final class HistoryLog {
         return readListed(List.copyOf(positionsByKey.reversed().values()), limit, new ArrayList<>());
     }
 
-    /** Returns all records of holds that were open when they were written, evicted ones included. */
+    /**
+     * Returns the holds that were open when they were written, evicted ones included, and the completed ones: release 0.4.0 stored an open hold
+     * like that. It blocks while it reads the whole log.
+     */
     List<HistoryRecord> listHolds() {
-        return holdsByKey.values().stream().map(StoredHold::record).toList();
+        Map<Key, HistoryRecord> recordsByKey = new LinkedHashMap<>();
+        log.replay(log.getStartPosition(), entry -> {
+            ByteReader reader = new ByteReader(networkId, entry.payload());
+            if (reader.readByte() == ENTRY_FORMAT) {
+                Key key = Key.readFrom(reader);
+                HistoryRecord record = HistoryRecord.readFrom(reader);
+                Spend spend = record.spend();
+                if (spend != null && spend.isHold() && record.entry().state() == HistoryEntry.State.COMPLETED) {
+                    recordsByKey.put(key, record);
+                }
+            }
+        });
+        holdsByKey.forEach((key, hold) -> recordsByKey.put(key, hold.record));
+        return List.copyOf(recordsByKey.values());
     }
 
-    /** Returns those of {@link #listHolds} that the log keeps only for a sweep. */
+    /** Returns the open holds that the log keeps only for a sweep. */
     List<HistoryRecord> listEvictedHolds() {
         return holdsByKey.entrySet().stream()
                 .filter(hold -> !positionsByKey.containsKey(hold.getKey()))

@@ -66,13 +66,14 @@ final class Redeemer {
                 + 2 * context.schedule().parameters().getSettlementMarginMillis()
                 + WAIT_SLACK_MILLIS;
         state.redeemingAmount = redemption.amount();
-        return gatherFunds(redemption, deadlineMillis)
+        return gatherFunds(redemption, deadlineMillis, sumReturningAmount())
                 .thenCompose(_ -> refresher.runTask(() -> submitRedemption(redemption)))
                 .whenComplete((_, _) -> state.redeemingAmount = 0);
     }
 
     /** Completes once the account has the amount, or once the ledger has to decide on a shortage. */
-    private CompletableFuture<Void> gatherFunds(Operation.Redeem redemption, long deadlineMillis) {
+    private CompletableFuture<Void> gatherFunds(
+            Operation.Redeem redemption, long deadlineMillis, long initialReturningAmount) {
         long amount = redemption.amount();
         return maintenance.synchronize().thenCompose(_ -> {
             state.requireUnrestricted();
@@ -80,7 +81,9 @@ final class Redeemer {
             if (balance.account() >= amount) {
                 return CompletableFuture.completedFuture(null);
             }
-            if (balance.account() + balance.spendable() + balance.pending() < amount) {
+            long usableAmount = balance.account() + balance.spendable() + balance.pending();
+            long returningAmount = sumReturningAmount();
+            if (usableAmount + returningAmount < amount) {
                 // Another store of the key may have redeemed this reference since the first query.
                 return fetchRedemption(redemption).thenAccept(earlier -> {
                     if (earlier.isEmpty()) {
@@ -94,10 +97,22 @@ final class Redeemer {
                         "nothing is redeemed yet, because only %d of %d has reached the account; repeat it with the same reference"
                                 .formatted(balance.account(), amount));
             }
-            return withdrawCoins(amount - balance.account() - sumArrivingAmount())
+            // After a failed withdrawal, as without gateways, each further one would only block more coins.
+            boolean canWithdraw = usableAmount >= amount && returningAmount <= initialReturningAmount;
+            return withdrawCoins(canWithdraw ? amount - balance.account() - sumArrivingAmount() : 0)
                     .thenCompose(_ -> Futures.delay(context.environment(), POLL_INTERVAL))
-                    .thenCompose(_ -> gatherFunds(redemption, deadlineMillis));
+                    .thenCompose(_ -> gatherFunds(redemption, deadlineMillis, initialReturningAmount));
         });
+    }
+
+    /** Returns the amount of the wallet's failed spends to itself, whose coins await their release. */
+    private long sumReturningAmount() {
+        return state.openSpends.values().stream()
+                .filter(open -> open.getRole() == RecoveryPlanner.Role.OWN_TRANSFER
+                        && !open.isActiveTransfer()
+                        && !state.isConsumed(open.spend))
+                .mapToLong(open -> open.spend.amount())
+                .sum();
     }
 
     private long sumArrivingAmount() {

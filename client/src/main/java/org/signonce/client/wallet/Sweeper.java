@@ -44,6 +44,7 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
                         .thenCompose(_ -> moveFunds(recipient))
                         .thenApply(secondAmount -> earlierAmount + firstAmount + secondAmount))
                 .thenCompose(movedAmount -> awaitSettlement(MAX_SETTLEMENT_POLLS)
+                        .thenCompose(_ -> readKeyHistory(movedAmount))
                         .thenCompose(_ -> new WalletHistory(context).fetchHeldAmount())
                         .thenApply(heldAmount -> createResult(movedAmount, heldAmount)))
                 .thenCompose(sweep -> sumFunds() > 0
@@ -62,6 +63,19 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
                             }
                             return runRounds(recipient, sweep.movedAmount(), remainingRounds - 1);
                         }));
+    }
+
+    /** A refresh waits only briefly for the key's payments, any of which may be an open hold. Other remaining funds already call for a repetition. */
+    private CompletableFuture<?> readKeyHistory(long movedAmount) {
+        return refresher.getRestorer().readCurrentTransfers().handle((_, failure) -> {
+            if (failure != null && sumFunds() == 0) {
+                throw new CallFailedException(
+                        ErrorCode.UNAVAILABLE,
+                        "moved %d, but cannot read this key's holds from the ledger; repeat the sweep (%s)"
+                                .formatted(movedAmount, Futures.unwrap(failure).getMessage()));
+            }
+            return movedAmount;
+        });
     }
 
     private Sweep createResult(long movedAmount, long heldAmount) {

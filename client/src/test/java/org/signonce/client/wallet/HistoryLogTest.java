@@ -3,11 +3,16 @@ package org.signonce.client.wallet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Payee;
+import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.simulated.SimulatedMachine;
@@ -64,6 +69,25 @@ class HistoryLogTest {
         restartWallet();
 
         assertThat(log.listHolds()).isEmpty();
+    }
+
+    @Test
+    void holdThatAnEarlierReleaseStoredAsAPurchaseIsFound() {
+        var spend = new Spend(
+                keys.networkId,
+                keys.createKey().getPublicKey(),
+                0,
+                List.of(new Input(Hash.ZERO, 0, 500)),
+                new Payee.Account(keys.issuerKey.getPublicKey()),
+                PaymentId.createRandom(1, simulation.getRandom()).toHoldId(3_600));
+        var purchase =
+                new HistoryRecord(createRecord(-1, HistoryEntry.State.COMPLETED).entry(), spend);
+        log.appendRecord(purchase);
+        appendRecords(1);
+
+        restartWallet();
+
+        assertThat(log.listHolds()).containsExactlyInAnyOrder(HOLD, purchase);
     }
 
     private void appendRecords(int count) {

@@ -25,9 +25,11 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.CaptureRequest;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.simulated.SimulatedDisk;
 
 /** Holds through the Java SDK's terminal and wallet. */
@@ -94,6 +96,22 @@ class WalletHoldTest {
         capture(Capture.of(hold, "exit", 280));
         shop.runBatches(3);
         assertThat(shop.await(device.wallet.sweep(recipient))).isEqualTo(new Sweep(220, 0, List.of()));
+    }
+
+    @Test
+    void sweepOfARestoredWalletIsNotFinishedBeforeItHasReadTheHolds() {
+        Shop.Device original = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        placeHold(original, 500, LONG_HOLD);
+        shop.runBatches(3);
+        Cancellable outage =
+                shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(LedgerMethods.READ_TRANSFERS));
+        Shop.Device restored = shop.restoreWallet(original.key, Shop.MANUAL);
+        PublicKey recipient = shop.createWallet(Shop.MANUAL).key.getPublicKey();
+
+        assertThatThrownBy(() -> shop.await(restored.wallet.sweep(recipient))).hasMessageContaining("moved 500,");
+        outage.cancel();
+        assertThat(shop.await(restored.wallet.sweep(recipient)).remainingAmount())
+                .isEqualTo(500);
     }
 
     @Test

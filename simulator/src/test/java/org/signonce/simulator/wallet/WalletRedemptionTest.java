@@ -14,6 +14,7 @@ import org.signonce.client.wallet.WalletConfig;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.api.ledger.BankReference;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.rpc.ErrorCode;
 
 class WalletRedemptionTest {
     private static final BankReference REFERENCE = new BankReference("out-1");
@@ -35,6 +36,23 @@ class WalletRedemptionTest {
                 .singleElement()
                 .matches(entry -> entry.kind() == HistoryEntry.Kind.REDEMPTION
                         && entry.id().equals(redemption.id()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {300, 600})
+    void outageOfTheGatewaysIsRetryableAndBlocksOnlyTheAmount(long amount) {
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        shop.isolate("acquirer");
+
+        assertThatThrownBy(() -> shop.await(device.wallet.redeem(REFERENCE, amount)))
+                .extracting("code")
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(device.wallet.getBalance().spendable()).isEqualTo(1_000 - amount);
+
+        shop.simulation.getNetwork().heal();
+        assertThat(shop.await(device.wallet.redeem(REFERENCE, amount)).isRepeated())
+                .isFalse();
+        device.synchronizeRepeatedly(3, 1_000 - amount);
     }
 
     @Test
