@@ -279,7 +279,7 @@ public final class GatewayNode implements Node {
         captures = new CaptureService(environment, authorizer, secrets.reversalKeySource(), ledger);
         captures.registerMethods();
         reversalService.start();
-        RecallPoller.startAll(environment, ledger, releases);
+        RecallPoller.startAll(environment, ledger, releases, groups);
         formerCompletions.start();
         deferredTaps = new DeferredService(
                 environment,

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRelay;
 import org.signonce.guarantor.config.GuarantorConfig;
+import org.signonce.guarantor.feed.RestrictionFollower;
 import org.signonce.guarantor.feed.SettlementFollower;
 import org.signonce.guarantor.feed.SpendFollower;
 import org.signonce.guarantor.map.Member;
@@ -103,6 +104,7 @@ public final class GuarantorNode implements Node {
         var settlements =
                 new SettlementFollower(environment, config, directory, operatorKey.getPublicKey(), store, replicas);
         settlements.start();
+        new RestrictionFollower(environment, directory, operatorKey.getPublicKey(), store.getTable()).start(replicas);
         VoteService votes =
                 new VoteService(environment, config, directory, operatorKey, store, replicas, follower, settlements);
         votes.start();

@@ -36,6 +36,7 @@ import org.signonce.protocol.Statement;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.LockRecall;
+import org.signonce.protocol.api.guarantor.LockRestriction;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.BondDetails;
@@ -415,6 +416,34 @@ class ActivationTest {
         ledger.restartAll();
 
         assertThat(Stream.of(0, 1, 2).map(ledger::getPolicy)).allMatch(policy -> policy.rulesVersion() == 6);
+    }
+
+    @Test
+    void version6RestrictsTheOwnersOfEarlierOrdersAlikeInAllPartitions() {
+        startOldLedger(2, 3, 5);
+        SigningKey complianceKey = ledger.keys.createKey();
+        ledger.apply(new Operation.SetComplianceKey(complianceKey.getPublicKey()), ledger.keys.issuerKey);
+        List<SigningKey> owners = Stream.of(0, 1, 2).map(ledger::createOwnerKey).toList();
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
+        ledger.fundLocks(owners, 100, 500);
+        owners.forEach(key -> ledger.apply(new Operation.SetFrozen(key.getPublicKey(), true), complianceKey));
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
+        assertThat(ledger.readRestrictions(0)).isEmpty();
+
+        ledger.oldVersionMachines.clear();
+        ledger.restartAll();
+        awaitNewestRules();
+        ledger.restartAll();
+
+        List<LockRestriction> restrictions = Stream.of(0, 1, 2)
+                .flatMap(partition -> ledger.readRestrictions(partition).stream())
+                .toList();
+        assertThat(restrictions)
+                .extracting(LockRestriction::owner)
+                .isEqualTo(owners.stream().map(SigningKey::getPublicKey).toList());
+        assertThat(restrictions)
+                .extracting(LockRestriction::maxHeight)
+                .containsOnly(restrictions.getFirst().maxHeight());
     }
 
     private void awaitNewestRules() {

@@ -15,11 +15,13 @@ import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.guarantor.LockRecall;
+import org.signonce.protocol.api.guarantor.LockRestriction;
 import org.signonce.protocol.api.ledger.BankReference;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.OwnerMethods;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
@@ -93,6 +95,69 @@ class OwnerOrderTest {
         assertThat(takeRecalls(partition, List.of())).isEmpty();
         ledger.simulation.runFor(Duration.ofSeconds(1));
         assertThat(takeRecalls(partition, List.of())).hasSize(1);
+    }
+
+    @Test
+    void attemptsAtAHeldLockBackOff() {
+        OwnedLock lock =
+                ledger.fundLocks(List.of(ledger.createOwnerKey(0)), 500, 500).getFirst();
+        int partition = ledger.getPartition(lock);
+        ledger.awaitConfirmed(setFrozen(lock.ownerKey(), true).height());
+
+        for (long delaySeconds : List.of(30, 60)) {
+            assertThat(takeRecalls(partition, List.of())).hasSize(1);
+            assertThat(takeRecalls(partition, List.of(lock.id()))).isEmpty();
+            ledger.simulation.runFor(Duration.ofSeconds(delaySeconds - 1));
+            assertThat(takeRecalls(partition, List.of())).isEmpty();
+            ledger.simulation.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void failingLocksDoNotKeepASmallerOneWaiting() {
+        SigningKey small = ledger.createOwnerKey(0);
+        List<SigningKey> large = Stream.generate(() -> ledger.createOwnerKey(0))
+                .limit(OwnerMethods.MAX_RECALLS)
+                .toList();
+        ledger.fundLocks(large, 10, 500);
+        OwnedLock lock = ledger.fundLocks(List.of(small), 5, 500).getFirst();
+        Stream.concat(large.stream(), Stream.of(small)).forEach(owner -> setFrozen(owner, true));
+
+        assertThat(takeRecalls(0, List.of())).extracting(LockRecall::getOwner).doesNotContain(small.getPublicKey());
+        ledger.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(takeRecalls(0, List.of()).getFirst().range().lockId()).isEqualTo(lock.id());
+    }
+
+    @Test
+    void unfreezeLeavesExactlyTheRestrictedHeightsRecalled() {
+        SigningKey owner = ledger.createOwnerKey(0);
+        long height = setFrozen(owner, true).height();
+        assertThat(setFrozen(owner, false).height()).isEqualTo(height);
+        OwnedLock inside = ledger.fundLocks(List.of(owner), 100, 500).getFirst();
+        ledger.awaitConfirmed(height + 1);
+        ledger.fundLocks(List.of(owner), 100, 500);
+        ledger.restartAll();
+
+        assertThat(ledger.readRestrictions(0))
+                .singleElement()
+                .extracting(LockRestriction::maxHeight)
+                .isEqualTo(height + 1);
+        assertThat(takeRecalls(0, List.of()))
+                .extracting(recall -> recall.range().lockId())
+                .containsExactly(inside.id());
+    }
+
+    @Test
+    void restrictionIsListedBeforeALockCanArriveAndUntilNoneIsLeft() {
+        SigningKey owner = ledger.createOwnerKey(0);
+        long height = setFrozen(owner, true).height();
+
+        assertThat(ledger.readRestrictions(0))
+                .extracting(LockRestriction::owner)
+                .containsExactly(owner.getPublicKey());
+        ledger.awaitConfirmed(height + 3);
+        assertThat(ledger.readRestrictions(0)).isEmpty();
     }
 
     @Test

@@ -24,6 +24,7 @@ import org.signonce.client.ledger.MovementReader;
 import org.signonce.protocol.Capture;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.Input;
+import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.Lock;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.NetworkParameters;
@@ -33,6 +34,7 @@ import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
+import org.signonce.protocol.api.guarantor.LockRestriction;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountMovement;
 import org.signonce.protocol.api.ledger.AccountStatus;
@@ -47,7 +49,10 @@ import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.OwnerMethods;
 import org.signonce.protocol.api.ledger.PartitionStatus;
+import org.signonce.protocol.api.ledger.RestrictionPage;
+import org.signonce.protocol.api.ledger.SettlementFeedQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.api.ledger.SpendStatus;
@@ -484,6 +489,20 @@ final class SimulatedLedger {
     }
 
     /** Returns the movements of an account, newest first. */
+    /** Returns the first page of restrictions that a member of the committee gets. */
+    List<LockRestriction> readRestrictions(int partition) {
+        var query = new SettlementFeedQuery(keys.committee.operators().getFirst(), KeyRange.ALL, 0);
+        RestrictionPage page = call(callback -> clientEnvironment
+                .getNetwork()
+                .call(
+                        getPrimary(partition).getEndpoint(),
+                        OwnerMethods.READ_RESTRICTIONS,
+                        query,
+                        Duration.ofSeconds(5),
+                        callback));
+        return page.entries().stream().map(RestrictionPage.Entry::restriction).toList();
+    }
+
     List<AccountMovement> getMovements(SigningKey key) {
         var start = MovementReader.Position.createEndOfBatch(Integer.MAX_VALUE);
         return readAllMovements(new MovementReader(client, key.getPublicKey(), start, 0, 16)).stream()

@@ -305,6 +305,7 @@ final class AccessProbe implements AutoCloseable {
         callMethod(BankMethods.READ_SUPPLY_CHANGES, new SupplyQuery(/* readsRedemptions= */ false, 0, 0, 10));
         callMethod(OwnerMethods.GET_OWNER_STATUS, account);
         callMethod(OwnerMethods.TAKE_RECALLS, List.of());
+        callMethod(OwnerMethods.GET_LOCK_RESTRICTIONS, List.of(account));
         callMethod(
                 LedgerMethods.READ_PAYMENT_FEED,
                 new PaymentFeedQuery(account, null, PaymentEvent.Position.createStartOfBatch(1), 10));
@@ -392,6 +393,9 @@ final class AccessProbe implements AutoCloseable {
                         SpendFeedCursor.of(SpendFeedPosition.START)));
         callMethod(
                 SettlementFeedMethods.READ_SETTLEMENT_FEED,
+                new SettlementFeedQuery(network.operators().getFirst().key(), KeyRange.ALL, 0));
+        callMethod(
+                OwnerMethods.READ_RESTRICTIONS,
                 new SettlementFeedQuery(network.operators().getFirst().key(), KeyRange.ALL, 0));
         callMethod(GatewayMethods.GET_TIME_BOUND, Empty.INSTANCE);
         callMethod(WatchtowerMethods.READ_FEED, new FeedQuery(FeedCursor.START, false, 0));

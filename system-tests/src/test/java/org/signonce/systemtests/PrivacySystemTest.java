@@ -109,6 +109,7 @@ class PrivacySystemTest {
                         "get_notes",
                         "get_many_notes",
                         "take_recalls",
+                        "get_lock_restrictions",
                         "read_acquirer_feed",
                         "set_access_policy"))
                 .allSatisfy(name -> assertThat(answersBefore)

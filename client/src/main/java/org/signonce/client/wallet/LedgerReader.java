@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Lock;
+import org.signonce.protocol.api.guarantor.LockRestriction;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.LockLimit;
@@ -70,8 +71,11 @@ final class LedgerReader {
     }
 
     private CompletableFuture<?> readRestriction() {
-        return Futures.<OwnerRestriction>call(callback -> ledger.getRestriction(state.owner, callback))
-                .thenAccept(restriction -> state.restriction = restriction);
+        return CompletableFuture.allOf(
+                Futures.<OwnerRestriction>call(callback -> ledger.getRestriction(state.owner, callback))
+                        .thenAccept(restriction -> state.restriction = restriction),
+                Futures.<Optional<LockRestriction>>call(callback -> ledger.getLockRestriction(state.owner, callback))
+                        .thenAccept(restriction -> state.lockRestriction = restriction.orElse(null)));
     }
 
     /** A partition that does not answer keeps its last amount, because a debt is not part of the funds. */

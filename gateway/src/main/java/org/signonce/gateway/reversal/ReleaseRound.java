@@ -23,6 +23,7 @@ import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.gateway.ReleaseOutcome;
+import org.signonce.protocol.api.guarantor.RecallStep;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.ledger.Decision;
@@ -79,11 +80,7 @@ final class ReleaseRound {
         static final Result INVALID = new Result(ReleaseOutcome.INVALID, MemberSet.EMPTY, List.of());
     }
 
-    private record Answer(PublicKey operator, Task task, StatementAnswer content) {
-        List<Statement> listStatements() {
-            return content instanceof StatementAnswer.Stated stated ? stated.statements() : List.of();
-        }
-    }
+    private record Answer(PublicKey operator, Task task, StatementAnswer content) {}
 
     /** The state of one valid request. */
     private static final class Task {
@@ -98,19 +95,22 @@ final class ReleaseRound {
         boolean isHeld;
         boolean hasRetryableFailure;
         boolean isFinished;
+        boolean hasResult;
 
         Task(Item item, Committee committee) {
             this.item = item;
             this.committee = committee;
         }
 
-        /** Returns one release for each range. */
-        List<CoinRelease> createReleases(List<StatementAnswer.Stated> included) {
+        List<CoinRelease> createReleases() {
+            if (item.request instanceof RecallStep step) {
+                return new StepAnswers(step, committee.threshold(), answers).createReleases();
+            }
             return IntStream.range(0, item.request.listRanges().size())
                     .mapToObj(index -> new CoinRelease(
                             committee.id(),
                             item.request.getOwner(),
-                            included.stream()
+                            answers.stream()
                                     .map(answer -> answer.statements().get(index))
                                     .toList()))
                     .toList();
@@ -154,12 +154,24 @@ final class ReleaseRound {
 
         void finish(ReleaseOutcome outcome) {
             isFinished = true;
+            passResult(outcome);
+        }
+
+        void passResult(ReleaseOutcome outcome) {
+            if (hasResult) {
+                return;
+            }
+            hasResult = true;
             boolean mayHaveSuffixes = isHeld || outcome == ReleaseOutcome.LOCK_CLOSED;
             item.callback.accept(new Result(outcome, statedMembers, mayHaveSuffixes ? listSuffixes() : List.of()));
         }
 
         /** One closed lock makes an operator refuse all ranges, and a statement ends after its last entry. */
         private List<ReleaseRequest> listSuffixes() {
+            if (item.request instanceof RecallStep step) {
+                long offset = new StepAnswers(step, committee.threshold(), answers).findNextOffset();
+                return offset < step.recall().range().end() ? List.of(step.withOffset(offset)) : List.of();
+            }
             List<Input> ranges = item.request.listRanges();
             List<ReleaseRequest> suffixes = new ArrayList<>();
             for (int index = 0; index < ranges.size(); index++) {
@@ -264,7 +276,7 @@ final class ReleaseRound {
     /** Replaces each answer that has an invalid statement by a refusal. It reads only the immutable request of a task. */
     private static List<Answer> verifyAnswers(List<Answer> answers) {
         Set<Statement> valid = Set.copyOf(Statement.selectValid(answers.stream()
-                .flatMap(answer -> answer.listStatements().stream())
+                .flatMap(answer -> answer.content.listStatements().stream())
                 .toList()));
         return answers.stream()
                 .map(answer -> answer.content instanceof StatementAnswer.Stated stated
@@ -286,7 +298,9 @@ final class ReleaseRound {
                     task.answers.add(stated);
                     task.statedMembers =
                             task.statedMembers.with(task.committee.operators().indexOf(answer.operator));
-                    reports.addAll(task.createReleases(List.of(stated)));
+                    stated.statements()
+                            .forEach(statement -> reports.add(new CoinRelease(
+                                    task.committee.id(), task.item.request.getOwner(), List.of(statement))));
                 }
                 case StatementAnswer.Refused(RefusalCode code)
                 when code.isRetryable() && canRetry ->
@@ -336,34 +350,40 @@ final class ReleaseRound {
     }
 
     private void submitReleases(List<Task> submitted) {
-        List<CoinRelease> releases = submitted.stream()
-                .flatMap(task -> task.createReleases(task.answers).stream())
-                .toList();
-        context.ledger.submitReleases(releases, result -> {
-            if (result instanceof CallResult.Failure<List<Decision>> failure
-                    && failure.code() == ErrorCode.OVERLOADED
-                    && canRetry()) {
-                context.environment.schedule(RETRY_DELAY, () -> submitReleases(submitted));
-                return;
-            }
-            List<Decision> decisions =
-                    result instanceof CallResult.Success<List<Decision>> success ? success.value() : List.of();
-            int firstIndex = 0;
-            for (Task task : submitted) {
-                int rangeCount = task.item.request.listRanges().size();
-                Set<Outcome> outcomes = decisions.stream()
-                        .skip(firstIndex)
-                        .limit(rangeCount)
-                        .map(Decision::outcome)
-                        .collect(Collectors.toSet());
-                firstIndex += rangeCount;
-                task.isSubmitting = false;
-                task.isHeld = outcomes.contains(Outcome.PARTLY_APPLIED);
-                if (outcomes.equals(Set.of(Outcome.APPLIED))) {
-                    task.finish(ReleaseOutcome.CONSUMED);
-                }
-            }
-            advanceTasks();
-        });
+        List<List<CoinRelease>> releasesByTask =
+                submitted.stream().map(Task::createReleases).toList();
+        context.ledger.submitReleases(
+                releasesByTask.stream().flatMap(List::stream).toList(), result -> {
+                    if (result instanceof CallResult.Failure<List<Decision>> failure
+                            && failure.code() == ErrorCode.OVERLOADED
+                            && canRetry()) {
+                        context.environment.schedule(RETRY_DELAY, () -> submitReleases(submitted));
+                        return;
+                    }
+                    List<Decision> decisions =
+                            result instanceof CallResult.Success<List<Decision>> success ? success.value() : List.of();
+                    int firstIndex = 0;
+                    for (int index = 0; index < submitted.size(); index++) {
+                        Task task = submitted.get(index);
+                        int releaseCount = releasesByTask.get(index).size();
+                        Set<Outcome> outcomes = decisions.stream()
+                                .skip(firstIndex)
+                                .limit(releaseCount)
+                                .map(Decision::outcome)
+                                .collect(Collectors.toSet());
+                        firstIndex += releaseCount;
+                        task.isSubmitting = false;
+                        task.isHeld = outcomes.contains(Outcome.PARTLY_APPLIED);
+                        boolean isStep = task.item.request instanceof RecallStep;
+                        // The releases of a step have one range, so any of them can show that it is empty.
+                        if (isStep ? outcomes.contains(Outcome.APPLIED) : outcomes.equals(Set.of(Outcome.APPLIED))) {
+                            task.finish(ReleaseOutcome.CONSUMED);
+                        } else if (isStep && task.isHeld) {
+                            // The next step does not wait for silent operators. Their statements are still submitted.
+                            task.passResult(ReleaseOutcome.HELD);
+                        }
+                    }
+                    advanceTasks();
+                });
     }
 }

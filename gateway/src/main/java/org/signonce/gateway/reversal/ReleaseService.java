@@ -2,6 +2,7 @@ package org.signonce.gateway.reversal;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,7 +16,7 @@ import org.signonce.gateway.admission.FairShareLimiter;
 import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.api.gateway.ReleaseOutcome;
-import org.signonce.protocol.api.guarantor.LockRecall;
+import org.signonce.protocol.api.guarantor.RecallStep;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.runtime.Environment;
@@ -53,9 +54,10 @@ public final class ReleaseService {
     private final RequestQueue completionSuffixes = new RequestQueue(/* isForReversals= */ true);
     private final RequestQueue orderSuffixes = new RequestQueue(/* isForReversals= */ false);
 
-    // The same holds for recalls. Their own queues also keep wallets' orders from delaying them.
-    private final RequestQueue recalls = new RequestQueue(/* isForReversals= */ false);
-    private final RequestQueue recallSuffixes = new RequestQueue(/* isForReversals= */ false);
+    // Recalls have their own queues for each committee, so that neither wallets' orders nor a committee that is down
+    // delay them.
+    private final Map<Integer, RequestQueue> firstStepsByCommitteeId = new HashMap<>();
+    private final Map<Integer, RequestQueue> laterStepsByCommitteeId = new HashMap<>();
 
     private record QueuedItem(ReleaseRound.Item item, long deadlineMillis) {}
 
@@ -100,15 +102,11 @@ public final class ReleaseService {
                 callback);
     }
 
-    /** Passes the outcome to {@code callback}, possibly inside the call. */
-    void releaseRecalledLock(LockRecall recall, Consumer<ReleaseOutcome> callback) {
-        releaseRanges(
-                recalls,
-                recallSuffixes,
-                MAX_STATEMENTS_PER_RANGE,
-                recall.getOwner(),
-                recall,
-                result -> callback.accept(result.outcome()));
+    /** Passes the result to {@code callback}, possibly inside the call. Later steps do not delay the first step of any lock. */
+    void runRecallStep(RecallStep step, boolean isFirst, Consumer<ReleaseRound.Result> callback) {
+        (isFirst ? firstStepsByCommitteeId : laterStepsByCommitteeId)
+                .computeIfAbsent(step.getCommitteeId(), _ -> new RequestQueue(/* isForReversals= */ false))
+                .addRequest(step.getOwner(), step, callback);
     }
 
     /** Runs {@code request}, and then its suffixes. The outcome is {@code UNAVAILABLE} if that of any suffix is. */

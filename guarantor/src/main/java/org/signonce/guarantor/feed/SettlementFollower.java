@@ -72,9 +72,9 @@ public final class SettlementFollower {
     }
 
     public void start() {
-        replicas.addPrimaryListener(
-                primary -> streamPartitions(primary.getConfiguration().range())
-                        .forEach(partition -> schedulePoll(primary, partition, 0, POLL_INTERVAL)));
+        replicas.addPrimaryListener(primary -> streamPartitions(
+                        directory, primary.getConfiguration().range())
+                .forEach(partition -> schedulePoll(primary, partition, 0, POLL_INTERVAL)));
         environment
                 .getMetrics()
                 .registerGauge(
@@ -88,7 +88,8 @@ public final class SettlementFollower {
         trees.addTree(TreeReceipt.TreeId.of(root), leaves, environment.getMonotonicMillis());
     }
 
-    private IntStream streamPartitions(KeyRange keys) {
+    /** Returns the ledger partitions that may hold locks of {@code keys}. */
+    static IntStream streamPartitions(NetworkDirectory directory, KeyRange keys) {
         int partitionCount = directory.ledgerPartitions().size();
         return partitionCount > 0
                         && PartitionKey.getCommitteeId(keys.start()) == PartitionKey.getCommitteeId(keys.end() - 1)

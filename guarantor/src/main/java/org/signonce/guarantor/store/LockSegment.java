@@ -70,6 +70,7 @@ final class LockSegment {
     private long maxSequence;
     private long minFallbackTimeMillis = Long.MAX_VALUE;
     private boolean mayHoldSeparateMarks;
+    private boolean mayHoldRestrictions;
 
     LockSegment(Context context, KeyRange keys) {
         this.context = context;
@@ -104,6 +105,11 @@ final class LockSegment {
     /** Returns false if no lock here has ever had the form of a separate reversal mark, the single coin 0. */
     boolean mayHoldSeparateMarks() {
         return mayHoldSeparateMarks;
+    }
+
+    /** Returns false if no lock here has ever had the form of a restriction: see {@link RestrictionRecords}. */
+    boolean mayHoldRestrictions() {
+        return mayHoldRestrictions;
     }
 
     /** Returns the state of {@code slot}. It is valid until the next call on any segment of the table. */
@@ -472,6 +478,7 @@ final class LockSegment {
         coveredAmount += lockAmount - slots.getCoveredAmount(slot);
         slots.setTotals(slot, nextOffset, lockAmount);
         mayHoldSeparateMarks |= nextOffset == 1;
+        mayHoldRestrictions |= nextOffset > RestrictionRecords.FIRST_COIN;
         context.sequence += 2;
         maxSequence = context.sequence;
         slots.setSequence(slot, maxSequence);

@@ -138,6 +138,12 @@ public final class RecordTable {
         return slot == SlotArray.ABSENT ? defaultMillis : slots.getFallbackTimeMillis(slot);
     }
 
+    /** Returns false if the owner of {@code lock} has no restriction in its committee. */
+    boolean mayHoldRestriction(LockKey lock) {
+        LockSegment segment = findSegment(lock);
+        return segment != null && segment.mayHoldRestrictions();
+    }
+
     boolean containsSeparateMark(LockKey key) {
         LockSegment segment = findSegment(key);
         return segment != null

@@ -17,22 +17,57 @@ public final class ReleasedRecords {
      */
     public static List<Statement.Entry> listEntries(RecordTable table, SpendRecord.Range range) {
         RecordPage page = listRanges(table, range, Statement.MAX_ENTRIES);
+        return listEntries(page.records(), page.hasMore(), range, /* listsSpends= */ true, Statement.MAX_ENTRIES);
+    }
+
+    /** Like {@link #listEntries}, for up to {@code maxCount} entries. It passes any number of records that it does not list. */
+    public static List<Statement.Entry> listRecalledEntries(
+            RecordTable table, SpendRecord.Range range, boolean listsSpends, int maxCount) {
+        LockState state = table.findLock(range.lock());
+        List<RecordedRange> records =
+                state == null ? List.of() : state.listRanges(range.start(), range.end(), state.getRecordCount());
+        return listEntries(records, /* hasMore= */ false, range, listsSpends, maxCount);
+    }
+
+    /** Returns how many of the lowest {@code entries} the lock can record without exceeding its limit of records. */
+    public static int countFittingEntries(RecordTable table, LockKey lock, List<Statement.Entry> entries) {
+        LockState state = table.findLock(lock);
+        if (state == null) {
+            return entries.size();
+        }
+        int freeCount = LockState.MAX_EXACT_RECORDS - state.getRecordCount();
+        for (int index = 0; index < entries.size(); index++) {
+            Statement.Entry entry = entries.get(index);
+            if (state.findOverlappingSpend(entry.start(), entry.end()) == null && freeCount-- <= 0) {
+                return index;
+            }
+        }
+        return entries.size();
+    }
+
+    /** Returns the record whose union coalesces every spend below {@code range}, which must not start at 0. */
+    public static SpendRecord createCoalescingRecord(SpendRecord.Range range) {
+        return createRecord(range, new Statement.Entry(0, range.start(), Hash.ZERO), /* isMarked= */ false);
+    }
+
+    private static List<Statement.Entry> listEntries(
+            List<RecordedRange> records, boolean hasMore, SpendRecord.Range range, boolean listsSpends, int maxCount) {
         List<Statement.Entry> entries = new ArrayList<>();
         long offset = range.start();
-        for (RecordedRange recorded : page.records()) {
+        for (RecordedRange recorded : records) {
             if (offset < recorded.start()) {
                 entries.add(new Statement.Entry(offset, recorded.start(), Statement.RELEASED));
             }
             Hash spendId = recorded.spendId();
-            if (spendId != null && !spendId.equals(Hash.ZERO)) {
+            if (spendId != null && (listsSpends ? !spendId.equals(Hash.ZERO) : spendId.equals(Statement.RELEASED))) {
                 entries.add(new Statement.Entry(recorded.start(), recorded.end(), spendId));
             }
             offset = recorded.end();
         }
-        if (offset < range.end() && !page.hasMore()) {
+        if (offset < range.end() && !hasMore) {
             entries.add(new Statement.Entry(offset, range.end(), Statement.RELEASED));
         }
-        return entries.subList(0, Math.min(entries.size(), Statement.MAX_ENTRIES));
+        return entries.subList(0, Math.min(entries.size(), maxCount));
     }
 
     public static SpendRecord createRecord(SpendRecord.Range range, Statement.Entry entry, boolean isMarked) {

@@ -2,11 +2,10 @@ package org.signonce.guarantor.vote;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.feed.SpendFollower;
@@ -16,6 +15,7 @@ import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.RecordTable;
 import org.signonce.guarantor.store.ReleasedRecords;
+import org.signonce.guarantor.store.RestrictionRecords;
 import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.NetworkParameters;
@@ -24,13 +24,14 @@ import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.Validation;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.RecallStep;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.RoundRobinQueue;
 import org.signonce.runtime.directory.NetworkDirectory;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Responder;
 
 /**
@@ -38,12 +39,9 @@ import org.signonce.runtime.rpc.Responder;
  * step of the event loop, then the write to all members, and only then is signed.
  *
  * <p>One call is validated at a time, and a pause in proportion to its work follows, so releases use a bounded share of
- * the node, and a smaller one while votes are queued.
+ * the node, and a smaller one while votes are queued. Acquirers have their own queue and pause, so no other caller delays them.
  */
 public final class StatementService {
-    private static final int MAX_QUEUED_CALLS = 256;
-    private static final int MAX_QUEUED_CALLS_PER_CONNECTION = 16;
-
     /** About four times the CPU time of a range. */
     private static final Duration PAUSE_PER_RANGE = Duration.ofNanos(500_000);
 
@@ -59,10 +57,15 @@ public final class StatementService {
     private final BooleanSupplier hasVoteBacklog;
     private final LockAdmission admission;
     private final SpendValidator validator;
-    private final RoundRobinQueue<Long, Call> calls = new RoundRobinQueue<>();
-    private boolean isRunning;
+    private final NetworkDirectory directory;
+    private final StatementQueue acquirerQueue = new StatementQueue();
+    private final StatementQueue publicQueue = new StatementQueue();
 
     private record Call(List<ReleaseRequest> requests, Responder<List<StatementAnswer>> responder) {}
+
+    /** Anyone can make a gateway send orders, so each type of request has its own turn. */
+    private record Party(
+            @Nullable String organization, @Nullable Class<?> requestType) {}
 
     public StatementService(
             Environment environment,
@@ -73,6 +76,7 @@ public final class StatementService {
             SpendFollower follower,
             BooleanSupplier hasVoteBacklog) {
         this.environment = environment;
+        this.directory = directory;
         this.parameters = directory.parameters();
         this.operatorKey = operatorKey;
         this.table = store.getTable();
@@ -84,35 +88,30 @@ public final class StatementService {
     }
 
     public void start() {
-        environment.getNetwork().register(GuarantorMethods.REQUEST_STATEMENTS, (caller, requests, responder) -> {
-            if (calls.getSize() >= MAX_QUEUED_CALLS
-                    || calls.countItems(caller.connectionId()) >= MAX_QUEUED_CALLS_PER_CONNECTION) {
-                responder.fail(ErrorCode.OVERLOADED, "too many calls await statements: " + calls.getSize());
-                return;
-            }
-            calls.addItem(caller.connectionId(), new Call(requests, responder));
-            if (!isRunning) {
-                startNextCall();
-            }
-        });
+        environment.getNetwork().register(GuarantorMethods.REQUEST_STATEMENTS, this::queueCall);
     }
 
-    private void startNextCall() {
-        isRunning = false;
-        while (!isRunning && calls.getSize() > 0) {
-            Call call = calls.removeNext();
-            if (call.responder.isOpen()) {
-                isRunning = true;
-                environment.offload(
-                        () -> call.requests.stream()
-                                .map(request -> request.validate(parameters, validator))
-                                .toList(),
-                        validations -> recordRequests(call, validations));
-            }
+    private void queueCall(Caller caller, List<ReleaseRequest> requests, Responder<List<StatementAnswer>> responder) {
+        Consumer<Runnable> task = onFinished -> environment.offload(
+                () -> requests.stream()
+                        .map(request -> request.validate(parameters, validator))
+                        .toList(),
+                validations -> recordRequests(new Call(requests, responder), validations, onFinished));
+        String organization = caller.organization();
+        if (organization == null || requests.isEmpty() || isOnlyOperator(organization)) {
+            publicQueue.addCall(new Party(organization, null), caller.connectionId(), responder, task);
+        } else {
+            acquirerQueue.addCall(
+                    new Party(organization, requests.getFirst().getClass()), caller.connectionId(), responder, task);
         }
     }
 
-    private void recordRequests(Call call, List<Validation> validations) {
+    private boolean isOnlyOperator(String organization) {
+        return directory.findOperator(organization).isPresent()
+                && !directory.listAcquirers().contains(organization);
+    }
+
+    private void recordRequests(Call call, List<Validation> validations, Runnable onFinished) {
         ShardPrimary primary = call.requests.stream()
                 .map(request -> replicas.findPrimary(request.computePartitionKey(parameters.networkId())))
                 .filter(Objects::nonNull)
@@ -121,12 +120,20 @@ public final class StatementService {
         List<SpendRecord> records = new ArrayList<>();
         List<Supplier<StatementAnswer>> answers = new ArrayList<>();
         long rangeCount = 0;
+        int extraStatementCount = RecallStep.MAX_EXTRA_STATEMENTS;
         for (int index = 0; index < validations.size(); index++) {
             ReleaseRequest request = call.requests.get(index);
             RefusalCode refusal = validations.get(index) instanceof Validation.Refused(RefusalCode code)
                     ? code
                     : checkAdmission(primary, request);
-            answers.add(refusal == null ? fillGaps(request, records) : () -> new StatementAnswer.Refused(refusal));
+            List<Supplier<Statement>> signers =
+                    refusal == null ? fillGaps(request, 1 + extraStatementCount, records) : List.of();
+            answers.add(() -> refusal == null
+                    ? new StatementAnswer.Stated(
+                            signers.stream().map(Supplier::get).toList())
+                    : new StatementAnswer.Refused(refusal));
+            extraStatementCount -=
+                    Math.max(0, signers.size() - request.listRanges().size());
             rangeCount += request.listRanges().size();
         }
         Runnable signAndRespond = () ->
@@ -146,7 +153,7 @@ public final class StatementService {
         }
         long pauseCount = (rangeCount + records.size() / RECORDS_PER_PAUSE)
                 * (hasVoteBacklog.getAsBoolean() ? CONGESTED_PAUSE_FACTOR : 1);
-        environment.schedule(PAUSE_PER_RANGE.multipliedBy(pauseCount), this::startNextCall);
+        environment.schedule(PAUSE_PER_RANGE.multipliedBy(pauseCount), onFinished);
     }
 
     private @Nullable RefusalCode checkAdmission(@Nullable ShardPrimary primary, ReleaseRequest request) {
@@ -171,10 +178,11 @@ public final class StatementService {
         return admission.isAnyLockClosed(lockNumbers) ? RefusalCode.CONFLICT : null;
     }
 
-    /** Adds every listed record to the table and to {@code records}. The result signs, so they must be durable first. */
-    private Supplier<StatementAnswer> fillGaps(ReleaseRequest request, List<SpendRecord> records) {
+    /** Adds every listed record to the table and to {@code records}. The results sign, so those must be durable first. */
+    private List<Supplier<Statement>> fillGaps(
+            ReleaseRequest request, int maxStepStatementCount, List<SpendRecord> records) {
         long partitionKey = request.computePartitionKey(parameters.networkId());
-        Map<Input, List<Statement.Entry>> entriesByRange = new LinkedHashMap<>();
+        List<Supplier<Statement>> signers = new ArrayList<>();
         for (int index = 0; index < request.listRanges().size(); index++) {
             Input input = request.listRanges().get(index);
             var range = new SpendRecord.Range(
@@ -182,15 +190,48 @@ public final class StatementService {
                     request.listLocks().get(index).fallbackTimeMillis(),
                     input.offset(),
                     input.end());
-            List<Statement.Entry> entries = ReleasedRecords.listEntries(table, range);
-            for (Statement.Entry entry : entries) {
-                records.add(ReleasedRecords.createRecord(range, entry, /* isMarked= */ false));
-                table.addSpend(records.getLast(), LockStore.getTimeSeconds(environment));
+            List<Statement.Entry> entries = request instanceof RecallStep step
+                    ? prepareStep(step, range, maxStepStatementCount, records)
+                    : ReleasedRecords.listEntries(table, range);
+            entries.forEach(
+                    entry -> addRecord(ReleasedRecords.createRecord(range, entry, /* isMarked= */ false), records));
+            // A range without entries gets an empty statement.
+            for (int start = 0; start == 0 || start < entries.size(); start += Statement.MAX_ENTRIES) {
+                List<Statement.Entry> listed =
+                        entries.subList(start, Math.min(entries.size(), start + Statement.MAX_ENTRIES));
+                signers.add(() -> Statement.sign(parameters.networkId(), input, listed, operatorKey));
             }
-            entriesByRange.put(input, entries);
         }
-        return () -> new StatementAnswer.Stated(entriesByRange.entrySet().stream()
-                .map(listed -> Statement.sign(parameters.networkId(), listed.getKey(), listed.getValue(), operatorKey))
-                .toList());
+        return signers;
+    }
+
+    /**
+     * Records the restriction of {@code step}, and returns its entries. At a lock's limit of records, the table would coalesce spends
+     * above the step together with the gaps between them. So this coalesces the spends below it, whose gaps earlier steps have stated.
+     */
+    private List<Statement.Entry> prepareStep(
+            RecallStep step, SpendRecord.Range range, int maxStatementCount, List<SpendRecord> records) {
+        if (step.restriction() != null) {
+            addRecord(
+                    RestrictionRecords.createRecord(
+                            parameters.networkId(),
+                            step.getCommitteeId(),
+                            step.restriction().restriction()),
+                    records);
+        }
+        int maxCount = maxStatementCount * Statement.MAX_ENTRIES;
+        List<Statement.Entry> entries = ReleasedRecords.listRecalledEntries(table, range, step.listsSpends(), maxCount);
+        if (range.start() > 0 && ReleasedRecords.countFittingEntries(table, range.lock(), entries) < entries.size()) {
+            addRecord(ReleasedRecords.createCoalescingRecord(range), records);
+            // The union may have divided the first entry.
+            entries = ReleasedRecords.listRecalledEntries(table, range, step.listsSpends(), maxCount);
+        }
+        int fittingCount = ReleasedRecords.countFittingEntries(table, range.lock(), entries);
+        return entries.subList(0, Math.min(entries.size(), Math.max(fittingCount, Statement.MAX_ENTRIES)));
+    }
+
+    private void addRecord(SpendRecord record, List<SpendRecord> records) {
+        table.addSpend(record, LockStore.getTimeSeconds(environment));
+        records.add(record);
     }
 }

@@ -17,6 +17,7 @@ import org.signonce.guarantor.member.ReplicaSet;
 import org.signonce.guarantor.member.ShardPrimary;
 import org.signonce.guarantor.store.LockState;
 import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.RestrictionRecords;
 import org.signonce.guarantor.store.ReversalMarks;
 import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.LockNumber;
@@ -267,7 +268,8 @@ public final class VoteService {
             pending.refusals()[index] = admission.isExpired(payment.getEarliestFallbackTimeMillis())
                     ? new VoteRefusal(index, RefusalCode.LOCK_EXPIRED, null)
                     : findConflict(index, spend);
-            if (pending.refusals()[index] == null && admission.isAnyLockClosed(pending.lockNumbers()[index])) {
+            if (pending.refusals()[index] == null
+                    && (admission.isAnyLockClosed(pending.lockNumbers()[index]) || isRestricted(pending, index))) {
                 pending.refuse(index, RefusalCode.CONFLICT);
             }
             if (pending.isReversed()) {
@@ -300,6 +302,16 @@ public final class VoteService {
                 case FAILED -> failRequest(pending);
             }
         });
+    }
+
+    /** A reversed spend pays nobody, and its votes return its coins. */
+    private boolean isRestricted(PendingRequest pending, int index) {
+        return !pending.isReversed()
+                && RestrictionRecords.refusesSpend(
+                        store.getTable(),
+                        pending.getPayment(index).spend().owner(),
+                        pending.spends().get(index),
+                        pending.lockNumbers()[index]);
     }
 
     /**

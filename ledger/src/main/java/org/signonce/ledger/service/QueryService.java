@@ -144,6 +144,11 @@ public final class QueryService {
                 List::size,
                 lockIds ->
                         new CallResult.Success<>(partition.getView().getLocks().prepareProofs(lockIds)));
+        serveSigned(
+                OwnerMethods.GET_LOCK_RESTRICTIONS,
+                List::size,
+                owners ->
+                        new CallResult.Success<>(partition.getView().getLocks().prepareRestrictions(owners)));
         serve(LedgerMethods.GET_LOCK_IDS, this::getLockIds);
         serve(LedgerMethods.GET_OWNER_LOCKS, this::getOwnerLocks);
         serve(LedgerMethods.GET_SPEND_STATUSES, spends -> querySpends(spends, PartitionView::getSpendStatus));

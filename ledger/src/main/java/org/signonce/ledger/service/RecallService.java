@@ -3,7 +3,12 @@ package org.signonce.ledger.service;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.signonce.ledger.state.lock.RecalledLocks;
 import org.signonce.protocol.api.guarantor.LockRecall;
@@ -26,9 +31,8 @@ public final class RecallService {
         final RecallSchedule schedule;
         long lastQueryMillis;
 
-        AcquirerWork(RecalledLocks locks) {
-            schedule = new RecallSchedule(locks::isRecalled);
-            locks.forEachLock(schedule::addLock);
+        AcquirerWork(RecallSchedule schedule) {
+            this.schedule = schedule;
         }
     }
 
@@ -37,23 +41,31 @@ public final class RecallService {
     private final RecallActivation activation;
     private final LongPolls polls;
     private final Map<String, AcquirerWork> workByAcquirer = new LinkedHashMap<>();
+    private final NavigableMap<Integer, NavigableSet<RecallSchedule.Entry>> entriesByCommitteeId = new TreeMap<>();
+    private final RestrictionFeed restrictionFeed;
+    private long entryCount;
+    private long nextSequence;
     private boolean isWakeScheduled;
 
     public RecallService(Environment environment, Partition partition) {
         this.environment = environment;
         this.partition = partition;
         activation = new RecallActivation(environment, partition);
+        restrictionFeed = new RestrictionFeed(environment, partition);
         polls = new LongPolls(environment, () -> getLocks().getCount());
     }
 
     public void register() {
         environment.getNetwork().register(OwnerMethods.TAKE_RECALLS, this::handleQuery);
+        restrictionFeed.register();
     }
 
     /** Requires that the partition has recovered. */
     public void start() {
-        getLocks().setListener((lockId, priority) -> {
-            workByAcquirer.values().forEach(work -> work.schedule.addLock(lockId, priority));
+        restrictionFeed.start();
+        getLocks().forEachLock(this::addLock);
+        getLocks().setListener((lockId, committeeId, priority) -> {
+            addLock(lockId, committeeId, priority);
             if (!isWakeScheduled) {
                 isWakeScheduled = true;
                 // A query reads history, so it must not run inside this command.
@@ -69,6 +81,26 @@ public final class RecallService {
         return activation;
     }
 
+    private void addLock(Hash lockId, int committeeId, long priority) {
+        var entry = new RecallSchedule.Entry(lockId, committeeId, priority, nextSequence++, 0, 0);
+        entriesByCommitteeId
+                .computeIfAbsent(committeeId, _ -> new TreeSet<>(RecallSchedule.Entry.ORDER))
+                .add(entry);
+        entryCount++;
+        workByAcquirer.values().forEach(work -> work.schedule.addEntry(entry));
+    }
+
+    /** Runs once half of the entries have closed, so its cost for each lock is constant. */
+    private void maybeRemoveClosedLocks() {
+        if (entryCount > 2L * getLocks().getCount()) {
+            entriesByCommitteeId
+                    .values()
+                    .forEach(entries -> entries.removeIf(entry -> !getLocks().isRecalled(entry.lockId())));
+            entryCount =
+                    entriesByCommitteeId.values().stream().mapToLong(Set::size).sum();
+        }
+    }
+
     private void handleQuery(Caller caller, List<Hash> heldLockIds, Responder<List<LockRecall>> responder) {
         if (!partition.admit(responder)) {
             return;
@@ -78,9 +110,11 @@ public final class RecallService {
         workByAcquirer.values().removeIf(work -> nowMillis - work.lastQueryMillis > MAX_IDLE_MILLIS);
         // An acquirer that the ledger knows only by its reversal key has no organization.
         AcquirerWork work = workByAcquirer.computeIfAbsent(
-                Objects.requireNonNullElse(caller.organization(), ""), _ -> new AcquirerWork(getLocks()));
+                Objects.requireNonNullElse(caller.organization(), ""),
+                _ -> new AcquirerWork(new RecallSchedule(getLocks()::isRecalled, entriesByCommitteeId)));
         work.lastQueryMillis = nowMillis;
-        heldLockIds.forEach(work.schedule::reportHeld);
+        heldLockIds.forEach(lockId -> work.schedule.reportHeld(lockId, nowMillis));
+        maybeRemoveClosedLocks();
         polls.await(caller.connectionId(), 1, responder, () -> sendRecalls(work.schedule, responder));
     }
 

@@ -377,6 +377,7 @@ public final class PartitionState {
         // Until version 6 is scheduled, release 0.5.0 can read the snapshot.
         if (data.rules().getFirstHeight(6) != 0) {
             writer.write(new Command.ScheduleRules(6, data.rules().getFirstHeight(6)));
+            data.recalledLocks().getLockRestrictions().save(writer);
         }
     }
 
@@ -410,6 +411,7 @@ public final class PartitionState {
         }
         if (reader.getRemaining() > 0) {
             data.rules().scheduleVersion((Command.ScheduleRules) Command.CODEC.read(reader));
+            data.recalledLocks().getLockRestrictions().restore(reader);
         }
     }
 
@@ -466,7 +468,10 @@ public final class PartitionState {
         }
         returnChecks.clear();
         owners.sweepRecoveredOwners();
-        data.recalledLocks().removeClosedLocks();
+        data.recalledLocks().removeEndedEntries(data.batch().getTimeMillis());
+        if (isCoordinator()) {
+            data.recalledLocks().maybeRestrictEarlierOwners(close.height());
+        }
         OpenBatch.Closure closure = data.batch().close();
         // The constructor of Totals checks that value is conserved.
         Totals totals = new Totals(
@@ -569,6 +574,9 @@ public final class PartitionState {
 
     private void finishBatch() {
         getClosedBatch().finish();
+        if (!isCoordinator()) {
+            data.recalledLocks().maybeRestrictEarlierOwners(getClosedHeight());
+        }
         data.certifiedLocks().finishBatch(getClosedHeight());
         data.accounts().freeReserves(getClosedHeight());
         data.acquirers().removePendingKeys(getClosedHeight());

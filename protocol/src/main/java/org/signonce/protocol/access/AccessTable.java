@@ -108,6 +108,8 @@ public final class AccessTable {
             (principal, queries) -> queries.stream().allMatch(query -> principal.isAcquirerOf(query.account())));
     private static final Audience<List<LockReference>> LOCK_OPERATOR =
             new Audience<>("its operator", AccessTable::servesLocks);
+    private static final Audience<List<PublicKey>> LISTED_OWNER =
+            new Audience<>("owner", (principal, owners) -> owners.stream().allMatch(principal::holdsKey));
     private static final Audience<List<Spend>> SPEND_PARTY = new Audience<>(
             "owner, payee",
             (principal, spends) -> spends.stream()
@@ -210,6 +212,8 @@ public final class AccessTable {
                     restrictToHolder(LedgerMethods.GET_REVERSAL_KEY_ACCOUNTS, ReversalKeyQuery::reversalKey),
                     define(ReturnMethods.TAKE_VOIDED_SPENDS, Kind.PRIVILEGED, REVERSAL_KEY_HOLDER),
                     define(LedgerMethods.GET_ACQUIRER, Kind.OPEN, ANYONE),
+                    restrict(OwnerMethods.READ_RESTRICTIONS, List.of(SETTLING_OPERATOR, AUDITOR)),
+                    restrict(OwnerMethods.GET_LOCK_RESTRICTIONS, List.of(LISTED_OWNER, ACQUIRER, AUDITOR)),
                     define(OwnerMethods.TAKE_RECALLS, Kind.PRIVILEGED, ACQUIRER),
                     new AccessRule<>(
                             OwnerMethods.GET_OWNER_STATUS,

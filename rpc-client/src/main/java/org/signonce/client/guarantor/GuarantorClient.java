@@ -24,6 +24,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.access.OperatorAnnouncement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.OffsetRequest;
+import org.signonce.protocol.api.guarantor.RecallStep;
 import org.signonce.protocol.api.guarantor.RecordPage;
 import org.signonce.protocol.api.guarantor.RecordQuery;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
@@ -250,25 +251,47 @@ public final class GuarantorClient {
                         index -> router.findShardIndex(requests.get(index).computePartitionKey(networkId)),
                         TreeMap::new,
                         Collectors.toList()));
-        indexesByShard.forEach((shardIndex, indexes) -> environment
-                .getNetwork()
-                .call(
-                        router.getEndpoint(shardIndex),
-                        GuarantorMethods.REQUEST_STATEMENTS,
-                        indexes.stream().map(requests::get).toList(),
-                        timeout,
-                        result -> {
-                            Map<Integer, StatementAnswer> answers = indexAnswers(
-                                    indexes,
-                                    result instanceof CallResult.Success<List<StatementAnswer>> success
-                                            ? success.value()
-                                            : List.of());
-                            if (answers.containsValue(NO_STATEMENT)
-                                    || answers.containsValue(new StatementAnswer.Refused(RefusalCode.WRONG_SHARD))) {
-                                router.refresh();
-                            }
-                            callback.accept(answers);
-                        }));
+        indexesByShard.forEach((shardIndex, indexes) -> {
+            Endpoint endpoint = router.getEndpoint(shardIndex);
+            List<ReleaseRequest> sent = indexes.stream()
+                    .map(index -> adaptRequest(router, endpoint, requests.get(index)))
+                    .toList();
+            environment.getNetwork().call(endpoint, GuarantorMethods.REQUEST_STATEMENTS, sent, timeout, result -> {
+                Map<Integer, StatementAnswer> answers = indexAnswers(
+                        indexes,
+                        result instanceof CallResult.Success<List<StatementAnswer>> success
+                                        && isWithinStatementLimit(sent, success.value())
+                                ? success.value()
+                                : List.of());
+                if (result instanceof CallResult.Failure<List<StatementAnswer>> failure
+                        && failure.code() == ErrorCode.MALFORMED) {
+                    router.getFeatureLevels().forgetLevel(endpoint);
+                }
+                if (answers.containsValue(NO_STATEMENT)
+                        || answers.containsValue(new StatementAnswer.Refused(RefusalCode.WRONG_SHARD))) {
+                    router.refresh();
+                }
+                callback.accept(answers);
+            });
+        });
+    }
+
+    /** A node below {@link GuarantorMethods#RECALL_STEP_LEVEL} gets the recall of a step, and answers with one statement. */
+    private static ReleaseRequest adaptRequest(OperatorRouter router, Endpoint endpoint, ReleaseRequest request) {
+        return request instanceof RecallStep step
+                        && router.getFeatureLevels().getLevel(endpoint) < GuarantorMethods.RECALL_STEP_LEVEL
+                ? step.recall()
+                : request;
+    }
+
+    private static boolean isWithinStatementLimit(List<ReleaseRequest> requests, List<StatementAnswer> answers) {
+        int rangeCount = requests.stream()
+                .mapToInt(request -> request.listRanges().size())
+                .sum();
+        return answers.stream()
+                        .mapToInt(answer -> answer.listStatements().size())
+                        .sum()
+                <= rangeCount + RecallStep.MAX_EXTRA_STATEMENTS;
     }
 
     private static Map<Integer, StatementAnswer> indexAnswers(List<Integer> indexes, List<StatementAnswer> answers) {

@@ -19,6 +19,7 @@ import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.LockRecall;
+import org.signonce.protocol.api.guarantor.LockRestriction;
 import org.signonce.protocol.api.ledger.AccountDetails;
 import org.signonce.protocol.api.ledger.AccountStatus;
 import org.signonce.protocol.api.ledger.AcquirerStatus;
@@ -566,6 +567,26 @@ public final class LedgerClient {
                 owner,
                 new OwnerStatus(owner, OwnerRestriction.NONE, /* isKnown= */ false, null, null, 0, 0),
                 result -> callback.accept(result.map(OwnerStatus::restriction)));
+    }
+
+    /** Asks the partition of the account. A ledger of version 0.5.0 lacks the method, and has no such restriction. */
+    public void getLockRestriction(PublicKey owner, Consumer<CallResult<Optional<LockRestriction>>> callback) {
+        caller.callIfSupported(
+                routing.getAccountPartition(owner),
+                OwnerMethods.GET_LOCK_RESTRICTIONS,
+                List.of(owner),
+                List.of(),
+                result -> callback.accept(result.map(found ->
+                        found.stream().map(LockRestriction.Signed::restriction).findFirst())));
+    }
+
+    /** See {@link OwnerMethods#GET_LOCK_RESTRICTIONS}. It makes one attempt. */
+    public void tryGetLockRestrictions(
+            int partition,
+            List<PublicKey> owners,
+            Duration timeout,
+            Consumer<CallResult<List<LockRestriction.Signed>>> callback) {
+        caller.callOnce(partition, OwnerMethods.GET_LOCK_RESTRICTIONS, owners, timeout, callback);
     }
 
     /** See {@link OwnerMethods#TAKE_RECALLS}. It makes one attempt. */

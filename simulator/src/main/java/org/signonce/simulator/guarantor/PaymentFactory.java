@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.BatchHeader;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Lock;
@@ -16,6 +17,9 @@ import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedHeader;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.guarantor.LockRecall;
+import org.signonce.protocol.api.guarantor.LockRestriction;
+import org.signonce.protocol.api.guarantor.RecallStep;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReversalProof;
 import org.signonce.protocol.api.ledger.TimeReply;
@@ -74,6 +78,17 @@ public final class PaymentFactory {
 
     public ReleaseOrder signOrder(OwnedLock lock, long offset, long amount) {
         return ReleaseOrder.sign(parameters.networkId(), lock.provenLock(), offset, amount, lock.ownerKey());
+    }
+
+    /** Returns a step of the recall of {@code lock} from {@code offset} on, which carries {@code restriction}. */
+    public RecallStep signStep(
+            OwnedLock lock, long offset, boolean listsSpends, @Nullable LockRestriction restriction) {
+        ProvenLock proven = lock.provenLock();
+        return new RecallStep(
+                LockRecall.sign(
+                        parameters.networkId(), proven.lock(), proven.proof().getLockNumber(), offset, ledgerKey),
+                listsSpends,
+                restriction == null ? null : restriction.sign(parameters.networkId(), ledgerKey));
     }
 
     /** Creates a lock of a new owner that outlives any simulation. */

@@ -25,10 +25,13 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Statement;
+import org.signonce.protocol.api.guarantor.LockRestriction;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.ledger.ClosedLock;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockReference;
+import org.signonce.protocol.api.ledger.OwnerMethods;
+import org.signonce.protocol.api.ledger.RestrictionPage;
 import org.signonce.protocol.api.ledger.SettledRange;
 import org.signonce.protocol.api.ledger.SettlementFeedMethods;
 import org.signonce.protocol.api.ledger.SettlementFeedPage;
@@ -97,6 +100,7 @@ public final class SimulatedOperator {
 
     private List<Long> laneBoundaries = List.of();
     private final List<SettlementFeedPage> settlementPages = new ArrayList<>();
+    private final List<RestrictionPage.Entry> restrictions = new ArrayList<>();
     private int feedPageRanges = 8;
     private final Map<Long, IntervalSet> spentRangesByIdWord = new HashMap<>();
     private long falselySpentEnd = Long.MAX_VALUE;
@@ -297,6 +301,16 @@ public final class SimulatedOperator {
         settlementPages.add(new SettlementFeedPage(List.of(), List.of(closed), settlementPages.size() + 1L, true));
     }
 
+    /** Makes the ledger list {@code restriction} until {@link #clearRestrictions}. */
+    public void addRestriction(LockRestriction restriction) {
+        restrictions.add(new RestrictionPage.Entry(0, restriction));
+    }
+
+    /** Makes the ledger list no restriction, so that only the nodes' records can hold one. */
+    public void clearRestrictions() {
+        restrictions.clear();
+    }
+
     public void setSpentRanges(Hash lockId, IntervalSet spentRanges) {
         spentRangesByIdWord.put(lockId.word0(), spentRanges);
     }
@@ -337,6 +351,18 @@ public final class SimulatedOperator {
                         query.cursor() < settlementPages.size()
                                 ? settlementPages.get((int) query.cursor())
                                 : new SettlementFeedPage(List.of(), List.of(), query.cursor(), false)));
+        network.register(
+                OwnerMethods.READ_RESTRICTIONS,
+                (_, query, responder) -> responder.respond(new RestrictionPage(
+                        restrictions.stream()
+                                .filter(entry -> query.keys()
+                                        .contains(PartitionKey.compute(
+                                                simulation.getNetworkId(),
+                                                0,
+                                                entry.restriction().owner())))
+                                .toList(),
+                        0,
+                        false)));
         // This false answer makes the nodes forget as much as they can, which must never lead to a second signature.
         network.register(LedgerMethods.GET_SPENT_RANGES, (_, locks, responder) -> {
             if (locks.stream().anyMatch(lock -> PartitionKey.getCommitteeId(lock.partitionKey()) != 0)) {

@@ -40,8 +40,15 @@ final class RecordMonitor {
         List<Statement.Entry> entries = statement.entries();
         long end = entries.size() == Statement.MAX_ENTRIES ? entries.getLast().end() : range.end();
         putRecord(statement.operator(), range.lockId(), range.offset(), end, INTERVAL);
-        entries.forEach(
-                entry -> putRecord(statement.operator(), range.lockId(), entry.start(), entry.end(), entry.spendId()));
+        addEntries(statement);
+    }
+
+    /** For a statement that may omit exact records. */
+    void addEntries(Statement statement) {
+        statement
+                .entries()
+                .forEach(entry -> putRecord(
+                        statement.operator(), statement.range().lockId(), entry.start(), entry.end(), entry.spendId()));
     }
 
     /**

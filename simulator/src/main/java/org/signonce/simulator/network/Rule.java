@@ -52,6 +52,8 @@ enum Rule {
     RECOVERY_KEY,
     /** 10 s after the batch of a recovery or a freeze, the covered locks hold no coin that their owner could pay with. */
     RECALLED_LOCKS,
+    /** An honest operator that holds a restriction gives no new spend of its locks a vote, and without faults it holds one after 3 s. */
+    RESTRICTED_VOTES,
     /** From the seal of that batch on, the owner's key debits nothing. */
     RESTRICTED_KEY,
     /** A recovery moves all of its owner's money to the new key, apart from coins that a spend holds. */

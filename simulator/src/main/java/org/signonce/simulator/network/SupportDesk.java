@@ -3,6 +3,7 @@ package org.signonce.simulator.network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
@@ -58,6 +59,7 @@ final class SupportDesk {
     private final BlockingLedger blockingLedger;
     private final VoteMonitor votes;
     private final ReceiptMonitor receipts;
+    private final RestrictionMonitor restrictions;
     private final LedgerClient ledger;
     private int pendingCallCount;
 
@@ -71,6 +73,7 @@ final class SupportDesk {
         this.blockingLedger = blockingLedger;
         this.votes = votes;
         this.receipts = receipts;
+        restrictions = new RestrictionMonitor(testbed, votes);
         recoveryKey = SigningKey.generate(testbed.random);
         complianceKey = SigningKey.generate(testbed.random);
         oldOwnerKey = SigningKey.generate(testbed.random);
@@ -118,7 +121,7 @@ final class SupportDesk {
     }
 
     void startTraffic(List<Shopper> otherShoppers, List<Checkout> checkouts) {
-        submitOrder(new Operation.SetFrozen(oldOwnerKey.getPublicKey(), true), complianceKey, () -> {});
+        submitOrder(new Operation.SetFrozen(oldOwnerKey.getPublicKey(), true), complianceKey, _ -> {});
         for (Case item : cases) {
             testbed.repeatDuringTraffic(300, () -> item.shopper.payAt(testbed.drawElement(checkouts)));
             testbed.repeatDuringTraffic(1_500, () -> item.shopper.sendTo(testbed.drawElement(otherShoppers)));
@@ -134,9 +137,9 @@ final class SupportDesk {
                     submitOrder(
                             new Operation.SetFrozen(item.shopper.getKey(), true),
                             complianceKey,
-                            () -> startDeadline(item));
+                            height -> startDeadline(item, height));
                 } else {
-                    recoverOwner(item, () -> startDeadline(item));
+                    recoverOwner(item, height -> startDeadline(item, height));
                 }
             });
         }
@@ -199,7 +202,7 @@ final class SupportDesk {
         }
     }
 
-    private void recoverOwner(Case item, Runnable onSealed) {
+    private void recoverOwner(Case item, LongConsumer onSealed) {
         submitOrder(
                 new Operation.RecoverOwner(item.shopper.getKey(), Objects.requireNonNull(item.newOwner)),
                 recoveryKey,
@@ -214,14 +217,15 @@ final class SupportDesk {
     }
 
     /** With random faults, the deadline starts once they have ended. */
-    private void startDeadline(Case item) {
+    private void startDeadline(Case item, long orderHeight) {
         item.isRestricted = true;
         if (item.getsFreeze && item.newOwner != null) {
-            recoverOwner(item, () -> {});
+            recoverOwner(item, _ -> {});
         }
         if (!testbed.scenario.faults().isEmpty()) {
             return;
         }
+        restrictions.startDeadline(item.shopper.getKey(), orderHeight);
         for (Committee committee : testbed.directory.committees()) {
             pendingCallCount++;
             testbed.simulation.schedule(
@@ -260,7 +264,7 @@ final class SupportDesk {
                         lock.committeeId(), lockId, coin, spendId -> !receipts.isReversed(spendId)));
     }
 
-    private void submitOrder(Operation order, SigningKey signer, Runnable onSealed) {
+    private void submitOrder(Operation order, SigningKey signer, LongConsumer onSealed) {
         pendingCallCount++;
         ledger.submitOperation(ledger.signOperation(order, signer), result -> {
             Decision decision = result.getOrThrow();
@@ -269,7 +273,7 @@ final class SupportDesk {
                     () -> "the ledger refused %s: %s".formatted(order, decision));
             ledger.awaitSealed(0, decision.height(), _ -> {
                 pendingCallCount--;
-                onSealed.run();
+                onSealed.accept(decision.height());
             });
         });
     }

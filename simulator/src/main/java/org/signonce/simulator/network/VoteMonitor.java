@@ -16,7 +16,10 @@ import org.signonce.protocol.Evidence;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.Spend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.RecallStep;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteResponse;
@@ -98,11 +101,15 @@ final class VoteMonitor {
     }
 
     private void observeStatements(Message message) {
-        for (StatementAnswer answer :
-                message.findResponse(GuarantorMethods.REQUEST_STATEMENTS).orElse(List.of())) {
-            if (answer instanceof StatementAnswer.Stated stated) {
-                stated.statements().forEach(records::addStatement);
-            }
+        List<StatementAnswer> answers =
+                message.findResponse(GuarantorMethods.REQUEST_STATEMENTS).orElse(List.of());
+        List<ReleaseRequest> requests =
+                answers.isEmpty() ? List.of() : message.decodeRequest(GuarantorMethods.REQUEST_STATEMENTS);
+        for (int index = 0; index < Math.min(answers.size(), requests.size()); index++) {
+            List<Statement> statements = answers.get(index).listStatements();
+            boolean omitsRecords =
+                    requests.get(index) instanceof RecallStep step && (!step.listsSpends() || statements.size() > 1);
+            statements.forEach(omitsRecords ? records::addEntries : records::addStatement);
         }
     }
 

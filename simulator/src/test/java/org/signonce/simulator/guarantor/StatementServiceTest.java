@@ -23,10 +23,13 @@ import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.LockRestriction;
+import org.signonce.protocol.api.guarantor.RecallStep;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.simulated.DelayRange;
 
@@ -252,6 +255,56 @@ class StatementServiceTest extends OperatorFixture {
         assertThat(results).filteredOn(CallResult.Success.class::isInstance).hasSizeLessThan(8);
         simulation.runUntil(() -> results.size() == 300, TIMEOUT);
         assertThat(results).filteredOn(CallResult.Success.class::isInstance).hasSizeBetween(16, 20);
+    }
+
+    @Test
+    void floodOfAnonymousConnectionsDelaysNoAcquirer() {
+        Endpoint primary = operator.getMachine("n0").getEndpoint();
+        List<ReleaseRequest> orders =
+                Collections.nCopies(ReleaseRequest.MAX_LIST_SIZE, payments.signOrder(payments.createLock(), 0, 1));
+        List<CallResult<List<StatementAnswer>>> results = new ArrayList<>();
+        for (int index = 0; index < 300; index++) {
+            simulation
+                    .addClientMachine("cheater-" + index)
+                    .boot()
+                    .getNetwork()
+                    .call(primary, GuarantorMethods.REQUEST_STATEMENTS, orders, TIMEOUT, results::add);
+        }
+        simulation.runFor(Duration.ofMillis(20));
+        Network gateway = simulation
+                .addMachine(new Endpoint("acquirer", "gateway", 7000))
+                .boot()
+                .getNetwork();
+
+        CallResult<List<StatementAnswer>> answer = simulation.await(callback ->
+                gateway.call(primary, GuarantorMethods.REQUEST_STATEMENTS, List.of(order), TIMEOUT, callback));
+
+        assertThat(answer.getOrThrow()).singleElement().isInstanceOf(StatementAnswer.Stated.class);
+        assertThat(results).filteredOn(CallResult.Success.class::isInstance).hasSizeLessThan(8);
+    }
+
+    @Test
+    void restrictionOfAnotherOwnerOrSignerBlocksNoCoin() {
+        RecallStep step = payments.signStep(lock, 0, false, null);
+        var restriction = new LockRestriction(lock.ownerKey().getPublicKey(), 0, 1, Long.MAX_VALUE);
+        var foreign = new LockRestriction(payments.createKey().getPublicKey(), 0, 1, Long.MAX_VALUE);
+
+        assertRequestRefused(
+                RefusalCode.INVALID_SIGNATURE,
+                new RecallStep(step.recall(), false, restriction.sign(simulation.getNetworkId(), lock.ownerKey())));
+        assertRequestRefused(RefusalCode.INVALID_SIGNATURE, payments.signStep(lock, 0, false, foreign));
+        assertVoted(payment);
+    }
+
+    @Test
+    void restrictionEndsWithItsLocks() {
+        operator.addRestriction(
+                new LockRestriction(lock.ownerKey().getPublicKey(), 0, 1, simulation.getWallMillis() + 10_000));
+        simulation.runFor(Duration.ofSeconds(2));
+        operator.clearRestrictions();
+        assertThat(getLockCount("n1")).isEqualTo(1);
+
+        simulation.runUntil(() -> getLockCount("n1") == 0, Duration.ofSeconds(20));
     }
 
     private static Statement.Entry createReleasedEntry(long start, long end) {

@@ -45,6 +45,7 @@ import org.signonce.protocol.api.ledger.OwnerMethods;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
+import org.signonce.protocol.api.ledger.RestrictionPage;
 import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.RevocationMethods;
 import org.signonce.protocol.api.ledger.RevokedKeys;
@@ -156,6 +157,14 @@ class RuleMutationTest {
                                 && !order.recoveryKey().equals(testbed.supportDesk.recoveryKey.getPublicKey())));
             case RECALLED_LOCKS ->
                 createDeskMutant(testbed -> rewriteResponses(testbed, OwnerMethods.TAKE_RECALLS, _ -> List.of()));
+            case RESTRICTED_VOTES ->
+                createDeskMutant(testbed -> {
+                    rewriteResponses(testbed, OwnerMethods.TAKE_RECALLS, _ -> List.of());
+                    rewriteResponses(
+                            testbed,
+                            OwnerMethods.READ_RESTRICTIONS,
+                            page -> new RestrictionPage(List.of(), page.cursor(), page.hasMore()));
+                });
             case RESTRICTED_KEY ->
                 createDeskMutant(testbed -> approveWithoutEffect(testbed, Operation.PostBond.class::isInstance));
             case RECOVERED_FUNDS -> createDeskMutant(RuleMutationTest::freezeInsteadOfRecovering);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.api.ledger.OwnerRestriction;
@@ -54,6 +55,11 @@ public final class Restrictions {
         Recovery recovery = recoveriesByOwner.get(owner);
         return new OwnerRestriction(
                 frozenOwners.contains(owner) ? complianceHeight : 0, recovery == null ? null : recovery.newOwner());
+    }
+
+    public Stream<PublicKey> streamRestrictedOwners() {
+        return Stream.concat(frozenOwners.stream(), recoveriesByOwner.keySet().stream())
+                .distinct();
     }
 
     public @Nullable Recovery findRecovery(PublicKey owner) {

@@ -104,7 +104,7 @@ public record PartitionData(
                 new ReturnBalances(batch, setup.hashSeed(), fundedOwners::add),
                 voidedSpends,
                 restrictions,
-                new RecalledLocks(locks, reclaims, restrictions),
+                new RecalledLocks(parameters, locks, reclaims, restrictions, rules),
                 fundedOwners);
     }
 

@@ -62,12 +62,14 @@ public final class OwnerOperations {
             case Operation.SetFrozen(PublicKey owner, boolean isFrozen) -> {
                 restrictions.setFrozen(owner, isFrozen);
                 data.accounts().payDebts(owner);
-                data.recalledLocks().recallLocks(owner);
+                if (isFrozen) {
+                    data.recalledLocks().applyOrder(owner, height);
+                }
             }
             case Operation.RecoverOwner(PublicKey owner, PublicKey newOwner) -> {
                 restrictions.addRecovery(
                         owner, new Restrictions.Recovery(credit.operationId(), credit.signer(), newOwner, height));
-                data.recalledLocks().recallLocks(owner);
+                data.recalledLocks().applyOrder(owner, height);
             }
             case Operation.SetRecoveryKey _ ->
                 throw new IllegalStateException("partition 0 sends no recovery key to the others");

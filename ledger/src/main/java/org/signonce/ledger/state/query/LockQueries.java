@@ -3,6 +3,7 @@ package org.signonce.ledger.state.query;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.LockProof;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.api.guarantor.LockRecall;
+import org.signonce.protocol.api.guarantor.LockRestriction;
 import org.signonce.protocol.api.ledger.Funds;
 import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.LockReference;
@@ -29,6 +31,7 @@ import org.signonce.protocol.api.ledger.OwnerLocksPage;
 import org.signonce.protocol.api.ledger.OwnerLocksRequest;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
+import org.signonce.protocol.crypto.PublicKey;
 
 /** Describes locks with their proofs. Like every read of the state, an answer must wait until that state is committed. */
 public final class LockQueries {
@@ -133,6 +136,18 @@ public final class LockQueries {
                             LockRecall.sign(networkId, numbered.lock(), numbered.number(), offset, setup.ledgerKey());
                 });
         return () -> signers.stream().map(Supplier::get).toList();
+    }
+
+    /** Looks up the restrictions of {@code owners}, and returns the task that signs them. Any thread may run it. */
+    public Supplier<List<LockRestriction.Signed>> prepareRestrictions(List<PublicKey> owners) {
+        NetworkId networkId = setup.routing().directory().parameters().networkId();
+        List<LockRestriction> restrictions = owners.stream()
+                .map(data.recalledLocks().getLockRestrictions()::findRestriction)
+                .filter(Objects::nonNull)
+                .toList();
+        return () -> restrictions.stream()
+                .map(restriction -> restriction.sign(networkId, setup.ledgerKey()))
+                .toList();
     }
 
     /** Lists nothing before the seal, because the number of the Merkle proof is not known until then. */

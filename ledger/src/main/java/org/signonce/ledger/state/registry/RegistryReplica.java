@@ -27,7 +27,7 @@ import org.signonce.runtime.directory.NetworkDirectory;
 /** One partition's copy of the operators, committees, convictions and policy. Every update is idempotent. */
 public final class RegistryReplica {
     /** A wallet adds the lifetime to an upper bound of ledger time, so the limit has to exceed one lifetime. */
-    private static final int MAX_LOCK_LIFETIMES = 2;
+    public static final int MAX_LOCK_LIFETIMES = 2;
 
     private final NetworkParameters parameters;
     private final Set<PublicKey> genesisOperators = new LinkedHashSet<>();

@@ -13,8 +13,11 @@ public final class GuarantorMethods {
     /** The feature level from which a node reads the compact entries of {@link VoteRequestEncoder}. */
     public static final long COMPACT_ENTRY_LEVEL = 1;
 
+    /** The feature level from which a node reads a {@link RecallStep}. */
+    public static final long RECALL_STEP_LEVEL = 2;
+
     /** The feature level of this release. */
-    public static final long FEATURE_LEVEL = COMPACT_ENTRY_LEVEL;
+    public static final long FEATURE_LEVEL = RECALL_STEP_LEVEL;
 
     /** Asks the primary of a shard to vote. Idempotent: the same spend gets a vote again while its record is exact. */
     public static final Method<VoteRequest, VoteResponse> VOTE = new Method<>(

@@ -22,12 +22,13 @@ import org.signonce.protocol.crypto.PublicKey;
 
 /** The authority to have guarantors close the gaps of some ranges, and state their records there. */
 public sealed interface ReleaseRequest extends Encodable
-        permits ReleaseOrder, LockRecall, ReleaseRequest.ReversedPayment, ReleaseRequest.RangeSuffix {
+        permits ReleaseOrder, LockRecall, RecallStep, ReleaseRequest.ReversedPayment, ReleaseRequest.RangeSuffix {
     int MAX_LIST_SIZE = 32;
     int ORDER_TAG = 1;
     int REVERSED_PAYMENT_TAG = 2;
     int RANGE_SUFFIX_TAG = 3;
     int RECALL_TAG = 4;
+    int RECALL_STEP_TAG = 5;
 
     Codec<List<ReleaseRequest>> LIST_CODEC = new Codec<ReleaseRequest>(
                     ReleaseRequest::writeTagged, ReleaseRequest::readTagged)
@@ -58,6 +59,9 @@ public sealed interface ReleaseRequest extends Encodable
 
     private static ReleaseRequest readTagged(ByteReader reader) {
         int tag = reader.readByte();
+        if (tag == RECALL_STEP_TAG) {
+            return RecallStep.readFrom(reader);
+        }
         return tag == RANGE_SUFFIX_TAG
                 ? new RangeSuffix(
                         readWhole(reader.readByte(), reader),
@@ -72,7 +76,8 @@ public sealed interface ReleaseRequest extends Encodable
             case RECALL_TAG -> LockRecall.readFrom(reader);
             case REVERSED_PAYMENT_TAG -> new ReversedPayment(Payment.readFrom(reader), ReversalProof.readFrom(reader));
             default ->
-                throw new DecodeException("release request tag must be 1, 2 or 4, or 3 at the top level, got " + tag);
+                throw new DecodeException(
+                        "release request tag must be 1, 2 or 4, or 3 or 5 at the top level, got " + tag);
         };
     }
 
@@ -80,6 +85,7 @@ public sealed interface ReleaseRequest extends Encodable
         int tag = switch (request) {
             case ReleaseOrder _ -> ORDER_TAG;
             case LockRecall _ -> RECALL_TAG;
+            case RecallStep _ -> RECALL_STEP_TAG;
             case ReversedPayment _ -> REVERSED_PAYMENT_TAG;
             case RangeSuffix _ -> RANGE_SUFFIX_TAG;
         };

@@ -2,6 +2,7 @@ package org.signonce.protocol.api.ledger;
 
 import java.util.List;
 import org.signonce.protocol.api.guarantor.LockRecall;
+import org.signonce.protocol.api.guarantor.LockRestriction;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -27,6 +28,22 @@ public final class OwnerMethods {
             Access.PUBLIC,
             Hash.CODEC.toListCodec("lock count", MAX_RECALLS),
             Codec.of(LockRecall::readFrom).toListCodec("recall count", MAX_RECALLS));
+
+    /** Takes owners, and returns the unexpired restrictions that they have. Every partition has those of all owners. */
+    public static final Method<List<PublicKey>, List<LockRestriction.Signed>> GET_LOCK_RESTRICTIONS = new Method<>(
+            761,
+            "ledger.get_lock_restrictions",
+            Access.PUBLIC,
+            PublicKey.CODEC.toListCodec("owner count", MAX_RECALLS),
+            Codec.of(LockRestriction.Signed::readFrom).toListCodec("restriction count", MAX_RECALLS));
+
+    /** Returns the restrictions of a shard whose locks may still have coins in this partition. Unlike the settlement feed, it omits none. */
+    public static final Method<SettlementFeedQuery, RestrictionPage> READ_RESTRICTIONS = new Method<>(
+            762,
+            "ledger.read_restrictions",
+            Access.PUBLIC,
+            Codec.of(SettlementFeedQuery::readFrom),
+            Codec.of(RestrictionPage::readFrom));
 
     private OwnerMethods() {}
 }

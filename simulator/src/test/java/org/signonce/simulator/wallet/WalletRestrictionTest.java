@@ -1,0 +1,96 @@
+package org.signonce.simulator.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.client.wallet.Balance;
+import org.signonce.client.wallet.WalletException;
+import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.OwnerMethods;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Cancellable;
+
+class WalletRestrictionTest {
+    private final Shop shop = new Shop(1);
+    private final SigningKey complianceKey = SigningKey.generate(shop.testbed.random);
+    private Shop.Device device;
+
+    @BeforeEach
+    void fundWallet() {
+        shop.ledger.submitOperation(
+                new Operation.SetComplianceKey(complianceKey.getPublicKey()), shop.testbed.issuerKey);
+        shop.runBatches(2);
+        device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+    }
+
+    @Test
+    void unfrozenWalletPaysFromNoRecalledLockAndLocksItsCoinsAgain() {
+        Cancellable withheldRecalls =
+                shop.simulation.getNetwork().dropMessages(message -> message.hasMethod(OwnerMethods.TAKE_RECALLS));
+        setFrozen(true);
+        shop.ledger.awaitConfirmed(setFrozen(false));
+
+        Balance balance = shop.await(device.wallet.synchronize());
+        shop.await(device.wallet.awaitDurable());
+        device.restartAfterPowerLoss();
+
+        assertThat(List.of(balance.spendable(), balance.pending(), balance.blocked()))
+                .containsExactly(0L, 1_000L, 0L);
+        assertThatThrownBy(() -> device.signUnusedPayment(280)).isInstanceOf(WalletException.class);
+        withheldRecalls.cancel();
+        device.awaitBalance(current -> current.spendable() == 1_000, Duration.ofSeconds(20));
+        device.payAccepted(1_000);
+    }
+
+    @Test
+    void walletThatIsUnfrozenInTheBatchOfItsFreezeLocksAboveTheRecalledHeights() {
+        long height = setFrozen(true);
+        assertThat(setFrozen(false)).isEqualTo(height);
+        Set<Hash> lockIds = new HashSet<>();
+
+        device.awaitBalance(
+                balance -> {
+                    balance.locks().forEach(lock -> lockIds.add(lock.lockId()));
+                    return lockIds.size() > 1 && balance.spendable() == 1_000;
+                },
+                Duration.ofSeconds(20));
+
+        assertThat(lockIds).hasSize(2);
+        device.payAccepted(1_000);
+    }
+
+    /** The guarantors refuse it without a spend ID, as they would a new spend, so that proves nothing. */
+    @Test
+    void settledPaymentOfAFrozenOwnerGetsNoFinalRefusalWhileTheLedgerIsDown() {
+        Payment payment = device.payAccepted(280);
+        shop.ledger.awaitConfirmed(setFrozen(true));
+        shop.simulation.runFor(Duration.ofMinutes(3));
+        Cancellable outage = shop.simulation
+                .getNetwork()
+                .dropMessages(
+                        message -> shop.testbed.directory.listLedgerNodes().contains(message.destination()));
+
+        assertThat(shop.requestVote(payment, 0)).isEqualTo(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, null));
+        assertThat(shop.submitToGateway(payment).refusal()).matches(code -> code == null || code.isRetryable());
+        outage.cancel();
+        shop.runBatches(10);
+        assertThat(shop.submitToGateway(payment).isAccepted()).isTrue();
+        assertThat(shop.getMerchantBalance()).isEqualTo(280);
+    }
+
+    private long setFrozen(boolean isFrozen) {
+        return shop.ledger
+                .tryOperation(new Operation.SetFrozen(device.key.getPublicKey(), isFrozen), complianceKey)
+                .height();
+    }
+}
