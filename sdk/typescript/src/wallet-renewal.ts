@@ -6,15 +6,33 @@ import { sumUnspentCoins } from "./wallet-balance.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
 import { listMovingRanges, listSpendableRanges, planSpends, type Selection, sumRanges } from "./wallet-selection.js";
-import { findOwnNewLock, getMinimum, getSpend, listMoveTargets, paysOwner, type WalletState } from "./wallet-state.js";
+import {
+  findOwnNewLock,
+  getMaximum,
+  getMinimum,
+  getSpend,
+  listMoveTargets,
+  paysOwner,
+  type WalletState,
+} from "./wallet-state.js";
 import type { TransferSender } from "./wallet-transfers.js";
 
 const NEW_LOCK_TIMEOUT_MILLIS = 2_000;
 
-/** Returns whether a lock is in the last quarter of its spendable life, or past it. */
+/**
+ * Returns whether a lock is in the last quarter of its spendable life, or past it. After its first quarter, it is also due once it could
+ * not outlast a consent that the wallet had to refuse.
+ */
 export function isDueForRenewal(context: WalletContext, { fallbackTimeMillis }: LockTerms): boolean {
-  const { lockLifetimeMillis, acceptMarginMillis } = context.network;
-  return fallbackTimeMillis - context.computeMinFallbackTime() <= (lockLifetimeMillis - acceptMarginMillis) / 4n;
+  const { lockLifetimeMillis, acceptMarginMillis, batchIntervalMillis, confirmationDepth } = context.network;
+  const { longestConsentMillis } = context.state;
+  const lifeMillis = lockLifetimeMillis - acceptMarginMillis;
+  const stepMillis = longestConsentMillis === 0n ? 0n : (confirmationDepth + 2n) * batchIntervalMillis;
+  const consentLeadMillis = getMinimum(
+    longestConsentMillis + stepMillis,
+    ((lifeMillis - 3n * batchIntervalMillis) * 3n) / 4n,
+  );
+  return fallbackTimeMillis - context.computeMinFallbackTime() <= getMaximum(lifeMillis / 4n, consentLeadMillis);
 }
 
 /** Returns whether a lock expires before another renewal step could be confirmed. */

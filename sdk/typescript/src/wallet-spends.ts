@@ -94,6 +94,9 @@ export class SpendSigner {
     if (selections !== undefined) return selections;
     // This throws if the funds are short at any time.
     this.selectInputs(amount);
+    const { state } = this.context;
+    // A failed write also fails the next call.
+    state.write(state.recordRefusedConsent(endMillis - state.clock.estimateTimeMillis())).catch(() => {});
     throw new WalletError(
       "consent_refused",
       `the wallet's locks expire before an offline terminal could collect ${amount}; go online and synchronize it`,

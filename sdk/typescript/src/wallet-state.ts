@@ -53,6 +53,7 @@ import { Table } from "./table.js";
 import { LedgerClock } from "./wallet-clock.js";
 import { History } from "./wallet-history.js";
 
+const LONGEST_CONSENT_KEY = "duration";
 export const TRANSFER_SCAN_KEY = "transfers";
 const SUMMARY_KEY = "account";
 /** Version 0.2.0 stored two more reasons. */
@@ -181,6 +182,8 @@ export class WalletState {
     readonly revocations: Table<readonly string[]>,
     /** By the key of a payment, the consent that an offline terminal has. */
     readonly consents: Table<Consent>,
+    /** Has at most one entry: the longest consent, in milliseconds, that no lock could outlast. */
+    readonly longestConsents: Table<bigint>,
     readonly history: History,
     readonly clock: LedgerClock,
     private readonly summaries: Table<Summary>,
@@ -210,6 +213,7 @@ export class WalletState {
       await Table.load(store, "registry/", prefixed(1, registryCodec)),
       await Table.load(store, "revoked/", prefixed(1, list(string))),
       await Table.load(store, "consent/", prefixed(1, struct<Consent>({ endMillis: varint, isDecided: bool }))),
+      await Table.load(store, "longest-consent/", prefixed(1, varint)),
       await History.load(store),
       await LedgerClock.load(store),
       await Table.load(store, "balance/", prefixed(1, summaryCodec)),
@@ -305,6 +309,15 @@ export class WalletState {
   abandonTransfer(key: string): Change[] {
     const record = this.payments.entries.get(key);
     return record?.state === "transfer" ? [this.payments.set(key, { ...record, state: "tap" })] : [];
+  }
+
+  /** Maintenance renews the locks early enough for a consent of this duration. */
+  get longestConsentMillis(): bigint {
+    return this.longestConsents.entries.get(LONGEST_CONSENT_KEY) ?? 0n;
+  }
+
+  recordRefusedConsent(durationMillis: bigint): Change[] {
+    return this.longestConsents.update(LONGEST_CONSENT_KEY, getMaximum(this.longestConsentMillis, durationMillis));
   }
 }
 

@@ -10,17 +10,50 @@ import {
   verifyDoubleSpend,
 } from "../src/deferred-objects.js";
 import type { ReleaseOrder } from "../src/gateway.js";
+import { Network } from "../src/network.js";
 import { computeSpendId, type Invoice, invoiceCodec, type Payment } from "../src/objects.js";
 import { Wallet } from "../src/wallet.js";
 import { createDirectory, createRandom } from "./fixtures.js";
 import { ANCHORS, decodeVector } from "./vectors.js";
-import { createInvoice, createLockStatus, createWallet, NETWORK, RELEASE_COINS } from "./wallet-fixtures.js";
+import {
+  createInvoice,
+  createLockStatus,
+  createWallet,
+  NETWORK,
+  RELEASE_COINS,
+  WIDE_NETWORK_FILE,
+} from "./wallet-fixtures.js";
 
 const HOUR_MILLIS = 3_600_000n;
 
 function createOfflineInvoice(amount: bigint, durationMillis: bigint): Invoice {
   return { ...createInvoice(amount), consentEndMillis: NETWORK.genesisTimeMillis + durationMillis };
 }
+
+test("a synchronization renews the locks for a refused consent, also after a restart", async (context) => {
+  const { wallet, transport, directory } = await createWallet(context, 1_000n);
+  transport.startGateways();
+  await wallet.close();
+  const options = { transport, maxConsentMillis: 7 * 24 * Number(HOUR_MILLIS) };
+  // A quarter of a lock's life would be less than the longest consent.
+  const network = new Network({
+    ...WIDE_NETWORK_FILE,
+    parameters: { ...WIDE_NETWORK_FILE.parameters, lock_lifetime_millis: 11 * 86_400_000 },
+  });
+  transport.sealBatches(25n * 86_400n);
+  const invoice = createOfflineInvoice(10n, (25n + 6n) * 24n * HOUR_MILLIS);
+  const first = await Wallet.open(network, directory, options);
+  await first.synchronize();
+  await assert.rejects(first.payOffline(invoice), { code: "consent_refused" });
+  await first.close();
+
+  const restarted = await Wallet.open(network, directory, options);
+  context.after(() => restarted.close());
+  await restarted.synchronize();
+  await restarted.synchronize();
+
+  assert.equal((await restarted.payOffline(invoice)).consentEndMillis, invoice.consentEndMillis);
+});
 
 test("the test vectors of a deferred tap decode and verify", () => {
   const offline = decodeVector(offlinePaymentCodec, "offline_payment");

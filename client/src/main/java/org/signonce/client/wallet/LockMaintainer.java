@@ -48,7 +48,8 @@ record LockMaintainer(
         }
         long timeMillis = context.store().clock.ledgerTimeMillis();
         var reclaims = refresher.runTask(() -> funder.queueReclaims(state.locks.values().stream()
-                .filter(held -> held.isWithdrawn || context.schedule().isDueForRenewal(held.lock, timeMillis))
+                .filter(held -> held.isWithdrawn
+                        || context.schedule().isDueForRenewal(held.lock, timeMillis, state.longestConsentMillis))
                 .toList()));
         RenewalPlanner planner = new RenewalPlanner(state, context.schedule(), context.committees());
         return finder.findCommittee(

@@ -19,8 +19,14 @@ record LockSchedule(NetworkParameters parameters) {
         return getSpendableMillis(lock, timeMillis) > 0;
     }
 
-    boolean isDueForRenewal(Lock lock, long timeMillis) {
-        return getSpendableMillis(lock, timeMillis) <= getRenewalLeadMillis();
+    /** A lock is also due once it could not outlast a consent of {@code consentMillis}, but never in the first quarter of its spendable life. */
+    boolean isDueForRenewal(Lock lock, long timeMillis, long consentMillis) {
+        long newLockMillis = parameters.lockLifetimeMillis()
+                - parameters.acceptMarginMillis()
+                - 3 * parameters.batchIntervalMillis();
+        long consentLeadMillis =
+                consentMillis == 0 ? 0 : Math.min(consentMillis + getRenewalStepMillis(), newLockMillis * 3 / 4);
+        return getSpendableMillis(lock, timeMillis) <= Math.max(getRenewalLeadMillis(), consentLeadMillis);
     }
 
     /** Returns whether the lock expires before another renewal step could be confirmed. */

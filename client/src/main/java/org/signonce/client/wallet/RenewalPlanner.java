@@ -45,7 +45,8 @@ final class RenewalPlanner {
                     && held.getUnsignedAmount() > 0
                     && schedule.isSpendable(held.lock, timeMillis)
                     && committees.canCertify(held.lock.committeeId())) {
-                boolean moves = (!held.isWithdrawn && schedule.isDueForRenewal(held.lock, timeMillis))
+                boolean moves = (!held.isWithdrawn
+                                && schedule.isDueForRenewal(held.lock, timeMillis, state.longestConsentMillis))
                         || committees.shouldMove(keyHash, held.lock.committeeId(), targetCommitteeId);
                 (moves ? moving : staying).add(held);
             }

@@ -31,12 +31,18 @@ record SpendableFunds(WalletContext context, WalletRefresher refresher, Maintena
         if (!inputs.isEmpty()) {
             return inputs;
         }
-        throw findInputs(amount).isEmpty()
-                ? explainShortfall(amount)
-                : new WalletException(
-                        WalletException.Code.CONSENT_REFUSED,
-                        "the wallet's locks expire before an offline terminal could collect %d; go online and synchronize it"
-                                .formatted(amount));
+        if (findInputs(amount).isEmpty()) {
+            throw explainShortfall(amount);
+        }
+        WalletStore store = context.store();
+        store.state.longestConsentMillis = Math.max(
+                store.state.longestConsentMillis, endMillis - store.clock.estimateTimeMillis(context.environment()));
+        store.saveCheckpoint();
+        maintenance.scheduleRound(0);
+        throw new WalletException(
+                WalletException.Code.CONSENT_REFUSED,
+                "the wallet's locks expire before an offline terminal could collect %d; go online and synchronize it"
+                        .formatted(amount));
     }
 
     boolean canPayNow(long amount) {

@@ -98,6 +98,9 @@ final class WalletState implements Encodable {
     /** The history holds every transfer of the key in the batches below this one, or held it once. */
     long nextTransferHeight = 1;
 
+    /** The longest consent that no lock could outlast. Maintenance renews the locks early enough for it. */
+    long longestConsentMillis;
+
     /** Counts the discoveries of coins that another store of the key has signed. It is not stored. */
     long foreignOffsetCount;
 
@@ -157,6 +160,7 @@ final class WalletState implements Encodable {
         }
         if (version >= 8) {
             state.lockRestriction = reader.readOptional(LockRestriction::readFrom);
+            state.longestConsentMillis = reader.readVarint();
         }
         return state;
     }
@@ -195,6 +199,7 @@ final class WalletState implements Encodable {
         writer.writeVarint(relockAmount).writeVarint(relockTimeMillis);
         writer.writeVarint(withdrawnAmount).writeVarint(withdrawalHeight).writeBoolean(lacksEarlierTransfers);
         writer.writeVarint(nextTransferHeight).write(restriction).writeOptional(lockRestriction);
+        writer.writeVarint(longestConsentMillis);
     }
 
     /** Applies an offset that the ledger or the guarantors report. Coins above the wallet's own may have paid any request. */

@@ -1,6 +1,8 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +36,7 @@ import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.ledger.BankReference;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -41,6 +44,8 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Domain;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.rpc.CallFailedException;
 
 /** Every operation of a wallet or terminal that takes an ID has one effect and one answer, and refuses other arguments. */
 class RequestIdTest {
@@ -164,6 +169,25 @@ class RequestIdTest {
 
         assertThat(shop.await(original.wallet.fund(AMOUNT, REQUEST_ID)))
                 .isEqualTo(funding.getFundedLocks(shop.testbed.networkId).getFirst());
+    }
+
+    @Test
+    void fundingThatACopyHasSignedAndNotSubmittedIsNotRepeated() {
+        shop.ledger.issueFunds(original.key.getPublicKey(), 1_000);
+        Shop.Device copy = shop.copyWallet(original);
+        Cancellable loss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
+        assertThatThrownBy(() -> shop.await(original.wallet.fund(AMOUNT, REQUEST_ID)))
+                .isInstanceOf(CallFailedException.class);
+        loss.cancel();
+
+        Lock first = shop.await(copy.wallet.fund(AMOUNT, REQUEST_ID));
+        Lock second = shop.await(original.wallet.fund(AMOUNT, REQUEST_ID));
+
+        expectFailure(
+                "two copies of a wallet each fund one request ID",
+                () -> assertThat(second).isEqualTo(first));
     }
 
     private PaymentId deriveEarlierPaymentId() {

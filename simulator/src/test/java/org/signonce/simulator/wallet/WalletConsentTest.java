@@ -161,6 +161,30 @@ class WalletConsentTest {
     }
 
     @Test
+    void synchronizationRenewsTheLocksForARefusedConsentAlsoAfterARestart() {
+        Shop shop = new Shop(
+                1,
+                NetworkScenario.createScripted(
+                        1, NetworkScenario.Behavior.HONEST, NetworkScenario.ACCEPT_MARGIN_MILLIS + 100_000));
+        Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(FUNDS);
+        Duration consent = Duration.ofSeconds(55);
+        shop.simulation.runFor(Duration.ofSeconds(50));
+        shop.await(device.wallet.synchronize());
+        assertThatThrownBy(() -> shop.await(device.wallet.payOffline(createInvoice(shop, 10, consent))))
+                .hasFieldOrPropertyWithValue("code", WalletException.Code.CONSENT_REFUSED);
+        shop.await(device.wallet.awaitDurable());
+        device.restartAfterPowerLoss();
+
+        for (int count = 0; count < 12; count++) {
+            shop.await(device.wallet.synchronize());
+            Invoice invoice = createInvoice(shop, 10, consent);
+            assertThat(shop.await(device.wallet.payOffline(invoice)).consentEndMillis())
+                    .isEqualTo(invoice.consentEndMillis());
+            shop.simulation.runFor(Duration.ofSeconds(10));
+        }
+    }
+
+    @Test
     void reversalThatNoGatewayCompletesEndsTheConsent() {
         Shop shop = new Shop(1);
         Shop.Device device = shop.createWallet(Shop.MANUAL).fundLocks(FUNDS);
