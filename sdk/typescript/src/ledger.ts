@@ -41,7 +41,13 @@ import {
   signedHeaderCodec,
   spendCodec,
 } from "./objects.js";
-import { type OwnerStatus, ownerStatusCodec, type Restriction } from "./owner-status.js";
+import {
+  type LockRestriction,
+  lockRestrictionCodec,
+  type OwnerStatus,
+  ownerStatusCodec,
+  type Restriction,
+} from "./owner-status.js";
 import { normalizePublicKey, validatePublicKey } from "./public-key.js";
 import { Deadline, MAX_TIMEOUT_MILLIS, retryUntil } from "./retry.js";
 import type { Signer, SigningKey } from "./signer.js";
@@ -52,6 +58,8 @@ import { evidenceCodec } from "./votes.js";
 const REGISTRATION_RULES_VERSION = 5n;
 
 const OWNER_ORDER_RULES_VERSION = 5n;
+
+const LOCK_RESTRICTION_RULES_VERSION = 6n;
 const OWNER_ORDER_KINDS: readonly Operation["kind"][] = [
   "setRecoveryKey",
   "recoverOwner",
@@ -311,6 +319,11 @@ const METHODS = {
   getSpendStatuses: { id: 318, request: list(spendCodec), response: list(struct(spendStatusFields)) },
   getOwedAmount: { id: 356, request: keyCodec, response: varint },
   getOwnerStatus: { id: 630, request: keyCodec, response: ownerStatusCodec },
+  getLockRestrictions: {
+    id: 761,
+    request: list(keyCodec),
+    response: list(struct({ restriction: lockRestrictionCodec, signature: signatureCodec })),
+  },
   getAccountDetails: {
     id: 327,
     request: keyCodec,
@@ -492,6 +505,7 @@ export class Ledger {
   readonly #network: Network;
   readonly #transport: Transport;
   readonly #timeoutMillis: number;
+  #hasLockRestrictions = false;
 
   constructor(network: Network, options: LedgerOptions & ReaderOptions = {}) {
     this.#network = network;
@@ -601,6 +615,15 @@ export class Ledger {
   /** Asks the partition of the account. */
   async getRestriction(owner: Hex): Promise<Restriction> {
     return (await this.#call(this.#network.getAccountPartition(owner), METHODS.getOwnerStatus, owner)).restriction;
+  }
+
+  /** Returns the heights of the owner's locks that the ledger recalls, or `undefined`. Rules before version 6 have none. */
+  async getLockRestriction(owner: Hex): Promise<LockRestriction | undefined> {
+    const partition = this.#network.getAccountPartition(owner);
+    this.#hasLockRestrictions ||=
+      (await this.#call(partition, METHODS.getPolicy, undefined)).rulesVersion >= LOCK_RESTRICTION_RULES_VERSION;
+    if (!this.#hasLockRestrictions) return undefined;
+    return (await this.#call(partition, METHODS.getLockRestrictions, [owner]))[0]?.restriction;
   }
 
   /** Returns `undefined` if the lock does not exist yet. */

@@ -76,13 +76,15 @@ export class Refresh {
    */
   async run(remainingAttempts = MAX_READ_ATTEMPTS): Promise<Reading> {
     const { state, ledger } = this;
-    const [timeMillis, totalOwed, restriction] = await Promise.all([
+    const [timeMillis, totalOwed, restriction, lockRestriction] = await Promise.all([
       ledger.getTimeMillis(),
       ledger.getOwedAmount(this.owner),
       ledger.getRestriction(this.owner),
+      ledger.getLockRestriction(this.owner),
     ]);
     await state.write([
       ...state.updateRestriction(restriction),
+      ...state.updateLockRestriction(lockRestriction),
       ...expireRequests(state, timeMillis),
       ...this.#correctPastTimes(timeMillis),
       state.clock.setTime(timeMillis),

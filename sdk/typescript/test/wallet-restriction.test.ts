@@ -5,6 +5,8 @@ import { CallError } from "../src/transport.js";
 import { ANCHORS } from "./vectors.js";
 import { createInvoice, createOwnerStatus, createWallet, GET_OWNER_STATUS } from "./wallet-fixtures.js";
 
+const [GET_POLICY, GET_LOCK_RESTRICTIONS] = [325, 761];
+
 test("a recovered wallet says so and signs nothing, also after a restart", async (context) => {
   const { wallet, transport, openAfterCrash } = await createWallet(context, 500n);
   const restriction: Restriction = { ...NO_RESTRICTION, newOwner: ANCHORS.ledgerKey };
@@ -37,4 +39,19 @@ test("an unsigned error does not lift a restriction", async (context) => {
   };
 
   assert.deepEqual((await wallet.synchronize()).restriction, restriction);
+});
+
+test("an unfrozen wallet pays from no recalled lock, also after a restart", async (context) => {
+  const { wallet, transport, openAfterCrash } = await createWallet(context, 500n);
+  const restriction = { owner: wallet.publicKey, minHeight: 1n, maxHeight: 1n, expiryTimeMillis: 2n ** 60n };
+  const policy = { rulesHeight: 1n, minQuorumOverlap: 1n, minBond: 0n, reversalWindowMillis: 0n, committees: [] };
+  transport.handlers[GET_POLICY] = () => ({ rulesVersion: 6n, ...policy });
+  transport.handlers[GET_LOCK_RESTRICTIONS] = () => [{ restriction, signature: "00".repeat(64) }];
+
+  const balance = await wallet.synchronize();
+
+  assert.deepEqual([balance.spendable, balance.pending, balance.blocked], [0n, 500n, 0n]);
+  await assert.rejects((await openAfterCrash()).pay(createInvoice(1n)), { code: "insufficient_funds" });
+  restriction.minHeight = restriction.maxHeight = 2n;
+  assert.equal((await wallet.synchronize()).spendable, 500n);
 });
