@@ -87,6 +87,11 @@ record ImportPlan(List<MerchantRows> merchants) {
 
     /** {@code canGenerateKeys} permits references that no merchant has yet. */
     static ImportPlan create(RegistryFile file, List<RegistryEntry> existing, boolean canGenerateKeys) {
+        Set<String> existingReferences = existing.stream()
+                .map(RegistryEntry::reference)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        List<RegistryFile.Row> fileRows = resolveEncodings(file.rows(), existingReferences);
         Map<String, Set<PublicKey>> accountsByReference = new HashMap<>();
         BiConsumer<@Nullable String, @Nullable PublicKey> addAccount = (reference, account) -> {
             if (reference != null && account != null) {
@@ -96,19 +101,15 @@ record ImportPlan(List<MerchantRows> merchants) {
             }
         };
         existing.forEach(entry -> addAccount.accept(entry.reference(), entry.merchant()));
-        file.rows().forEach(row -> addAccount.accept(row.reference(), row.merchant()));
+        fileRows.forEach(row -> addAccount.accept(row.reference(), row.merchant()));
         Map<String, String> referencesByAppearance = new HashMap<>();
-        Set<String> existingReferences = existing.stream()
-                .map(RegistryEntry::reference)
-                .filter(Objects::nonNull)
-                .collect(Collectors.toSet());
         existingReferences.forEach(reference -> referencesByAppearance.put(foldAppearance(reference), reference));
         Set<PublicKey> revokedAccounts = existing.stream()
                 .filter(entry -> RegistryFile.isRevokedStatus(entry.status()))
                 .map(RegistryEntry::merchant)
                 .collect(Collectors.toSet());
         Map<Object, MerchantRows> merchantsByIdentity = new LinkedHashMap<>();
-        for (RegistryFile.Row row : file.rows()) {
+        for (RegistryFile.Row row : fileRows) {
             try {
                 PublicKey account = findAccount(row, accountsByReference.getOrDefault(row.reference(), Set.of()));
                 String reference = row.reference();
@@ -157,6 +158,23 @@ record ImportPlan(List<MerchantRows> merchants) {
                     "reference '%s' would name several merchants: %s".formatted(row.reference(), accountsOfReference));
         }
         return accountsOfReference.stream().findFirst().orElse(row.merchant());
+    }
+
+    /** A reference whose accents are only encoded differently names the existing merchant, if there is exactly one. */
+    private static List<RegistryFile.Row> resolveEncodings(
+            List<RegistryFile.Row> rows, Set<String> existingReferences) {
+        Map<String, List<String>> referencesByNormalForm = existingReferences.stream()
+                .collect(Collectors.groupingBy(reference -> Normalizer.normalize(reference, Normalizer.Form.NFC)));
+        return rows.stream()
+                .map(row -> {
+                    String reference = row.reference();
+                    List<String> matches = reference == null
+                            ? List.of()
+                            : referencesByNormalForm.getOrDefault(
+                                    Normalizer.normalize(reference, Normalizer.Form.NFC), List.of());
+                    return matches.size() == 1 ? row.withReference(matches.getFirst()) : row;
+                })
+                .toList();
     }
 
     private static void requireUnambiguousHolder(RegistryFile file, RegistryFile.Row row) {

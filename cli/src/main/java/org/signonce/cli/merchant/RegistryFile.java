@@ -83,6 +83,11 @@ record RegistryFile(CsvTable table, List<Row> rows, List<String> ignoredColumns)
             @Nullable String terminalName,
             @Nullable Boolean isRevoked,
             boolean replacesKey) {
+        Row withReference(String newReference) {
+            return new Row(
+                    index, merchant, newReference, name, maxAmount, terminalId, terminalName, isRevoked, replacesKey);
+        }
+
         boolean isRevocation() {
             return replacesKey || Boolean.TRUE.equals(isRevoked);
         }

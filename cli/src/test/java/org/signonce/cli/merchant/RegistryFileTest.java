@@ -84,6 +84,16 @@ class RegistryFileTest {
     }
 
     @Test
+    void decomposedAccentNamesTheExistingMerchant() throws IOException {
+        var existing = new RegistryEntry(KEY, null, "caf\u00e9", null, null, "active", 0, null);
+
+        assertThat(ImportPlan.create(readFile("reference,max_amount\ncafe\u0301,5"), List.of(existing), true)
+                        .merchants())
+                .map(rows -> List.of(rows.account, rows.reference))
+                .containsExactly(List.of(KEY, existing.reference()));
+    }
+
+    @Test
     void refusesToReactivateAMerchantBesideAnUnknownColumn() {
         var revoked = new RegistryEntry(KEY, null, "shop", null, null, "revoked", 1, null);
 
