@@ -8,12 +8,12 @@ The payment was confirmed, but no reader that followed its cursor got the event,
 **Cause.** A partition learns of a new merchant at the end of the batch. The feed waited at a payment to an unbound account only if a gateway had
 submitted the certificate. Otherwise it dropped the event and moved the cursor.
 
-**Fix.** It waits whoever the submitter is.
+**Fix.** For a recent payment to an account that it knows as unbound, a partition asks partition 0, which orders all bindings (`ledger.select_merchants`).
+It then delivers or skips the event at once. Only without an answer does it wait, whoever the submitter is.
 
-**Rejected.** Asking partition 0 for the binding, so that only payments of real merchants delay the feed. Anyone can bind a fresh account to an
-acquirer, so that would not remove the cost below, and it adds a call to each page.
+**First attempt.** Always waiting for the next batch. That lost no event, but any wallet could then delay the feeds and webhooks of all acquirers, with one payment to an unbound account in each batch.
+Asking also ends the wait at each new merchant's first payment, which held all merchants' webhooks.
 
-**Cost.** A payment to an account that is no merchant, whose owner submits the certificate itself, delays that partition's part of the acquirers' feeds and of the
-webhooks until the next batch is sealed. The delay does not add up, and no SDK makes such a payment. A merchant's own `GET /v1/events` does not wait.
+**Cost.** One call between ledger nodes for a page with such a payment. While partition 0 runs 0.5.0, the feed waits as in the first attempt.
 
-**Test.** `AcquirerFeedTest.waitsAtThePaymentOfAMerchantWhoseRegistrationHasNotArrived`, with a relayed certificate.
+**Tests.** `AcquirerFeedTest.deliversThePaymentOfAMerchantWhoseRegistrationHasNotArrived`, with a relayed certificate and without an answer, and `paymentToAnUnboundAccountDelaysNoEvent`.

@@ -10,6 +10,7 @@ import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.ledger.PaymentFeed;
 import org.signonce.protocol.Certificate;
@@ -76,8 +77,12 @@ class AcquirerFeedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void waitsAtThePaymentOfAMerchantWhoseRegistrationHasNotArrived(boolean isRelayed) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void deliversThePaymentOfAMerchantWhoseRegistrationHasNotArrived(boolean isRelayed, boolean answersLookups) {
+        ledger.simulation
+                .getNetwork()
+                .dropMessages(message ->
+                        !answersLookups && message.request().method().name().equals("ledger.select_merchants"));
         SimulatedLedger.OwnedLock lock = ledger.fundLocks(
                         List.of(ledger.createOwnerKey(1)), 100, SimulatedLedger.DISTANT_HEIGHT)
                 .getFirst();
@@ -96,11 +101,27 @@ class AcquirerFeedTest {
         }
 
         readToEnd(10);
-        assertThat(followed).isEmpty();
+        assertThat(followed).hasSize(answersLookups ? 1 : 0);
         ledger.awaitConfirmed(ledger.getSealedHeight() + 1);
         readToEnd(10);
 
         assertThat(followed).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void paymentToAnUnboundAccountDelaysNoEvent(int partition) {
+        SigningKey merchantKey = createMerchant(reversalKey);
+        SimulatedLedger.OwnedLock lock = ledger.fundLocks(
+                        List.of(ledger.createOwnerKey(partition)), 100, SimulatedLedger.DISTANT_HEIGHT)
+                .getFirst();
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 2);
+        ledger.submit(ledger.certify(ledger.createSpend(lock, 0, 10, ledger.keys.createKey())));
+        ledger.submit(ledger.certify(ledger.createSpend(lock, 10, 10, merchantKey)));
+
+        readToEnd(10);
+
+        assertThat(followed).map(event -> event.spend().payee().key()).containsExactly(merchantKey.getPublicKey());
     }
 
     @Test

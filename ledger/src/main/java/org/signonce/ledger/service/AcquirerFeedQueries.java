@@ -52,8 +52,10 @@ final class AcquirerFeedQueries {
 
     private final Partition partition;
     private final HistoryLoader loader;
+    private final MerchantLookup lookup;
 
-    AcquirerFeedQueries(Partition partition, QueryScheduler scheduler) {
+    AcquirerFeedQueries(Partition partition, QueryScheduler scheduler, MerchantLookup lookup) {
+        this.lookup = lookup;
         this.partition = partition;
         loader = partition.createLoader(scheduler);
     }
@@ -61,8 +63,7 @@ final class AcquirerFeedQueries {
     void readFeed(AcquirerFeedQuery query, Consumer<CallResult<byte[]>> reply) {
         Consumer<BlockRange> decodeRange = range -> loader.<Candidates>readHistory(
                 sources -> readCandidates(sources, query, range),
-                CallResult.forwardFailure(
-                        reply, candidates -> loader.query(() -> selectEvents(query, candidates), reply)));
+                CallResult.forwardFailure(reply, candidates -> filterCandidates(query, candidates, reply)));
         loader.<BlockRange>query(
                 () -> new CallResult.Success<>(listBlocks(query.start())),
                 CallResult.forwardFailure(
@@ -130,13 +131,33 @@ final class AcquirerFeedQueries {
         return new Candidates(events, range.end(), range.hasMore());
     }
 
-    private CallResult<byte[]> selectEvents(AcquirerFeedQuery query, Candidates candidates) {
+    /** Anyone can pay an unbound account, so the feed waits for a possible binding only if partition 0 cannot tell. */
+    private void filterCandidates(AcquirerFeedQuery query, Candidates candidates, Consumer<CallResult<byte[]>> reply) {
+        loader.<List<PublicKey>>query(
+                () -> new CallResult.Success<>(candidates.events().stream()
+                        .filter(this::mayPrecedeRegistration)
+                        .map(stored -> stored.event().spend().payee().key())
+                        .distinct()
+                        .filter(payee -> partition.getView().getAccount(payee).reversalKey() == null)
+                        .toList()),
+                CallResult.forwardFailure(
+                        reply,
+                        payees -> lookup.classifyAccounts(
+                                query.reversalKey(),
+                                payees,
+                                isOwnByPayee ->
+                                        loader.query(() -> selectEvents(query, candidates, isOwnByPayee), reply))));
+    }
+
+    private CallResult<byte[]> selectEvents(
+            AcquirerFeedQuery query, Candidates candidates, Map<PublicKey, Boolean> isOwnByPayee) {
         AcquirerStatus acquirer = partition.getView().findAcquirer(query.reversalKey());
         if (acquirer == null) {
             // An empty page would move the cursor past events that a new key does not reach yet.
             return new CallResult.Failure<>(ErrorCode.NOT_FOUND, "this partition knows no acquirer with reversalKey");
         }
         Map<PublicKey, Membership> memberships = new HashMap<>();
+        isOwnByPayee.forEach((payee, isOwn) -> memberships.put(payee, isOwn ? Membership.OWN : Membership.FOREIGN));
         List<StoredPaymentEvent> selected = new ArrayList<>();
         for (StoredPaymentEvent stored : candidates.events()) {
             Membership membership = memberships.computeIfAbsent(

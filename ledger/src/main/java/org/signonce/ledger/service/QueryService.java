@@ -180,7 +180,9 @@ public final class QueryService {
         serveAsync(LedgerMethods.FIND_MORE_PAYMENTS, payments::findMorePayments);
         serveAsync(LedgerMethods.FIND_GATEWAY_SPENDS, payments::findGatewaySpends);
         serveAsync(LedgerMethods.READ_PAYMENT_FEED, payments::readFeed);
-        var acquirerFeed = new AcquirerFeedQueries(partition, scheduler);
+        var merchantLookup = new MerchantLookup(environment, partition);
+        merchantLookup.register();
+        var acquirerFeed = new AcquirerFeedQueries(partition, scheduler, merchantLookup);
         serveAsync(AcquirerFeedMethods.READ_ACQUIRER_FEED, acquirerFeed::readFeed);
         serveAsync(AcquirerFeedMethods.GET_MANY_NOTES, acquirerFeed::findNotes);
         serveAsync(LedgerMethods.READ_TRANSFERS, payments::readTransfers);
