@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
+import org.signonce.ledger.state.query.ConflictScan;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
@@ -64,6 +66,51 @@ class MirrorConflictTest {
                 .contains(inLiveLock.id(), inClosedLock.id(), inLog.id())
                 .doesNotContain(unrelated.id())
                 .hasSizeLessThan(10);
+    }
+
+    /** Member 0 has voted only for the spend of the first coin, which the widths put on each side of the end of a page. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void wideSpendIsReadInStepsThatSkipNothingAndDelayNoOtherQuery(int machineIndex) {
+        int coinCount = 2 * ConflictScan.PAGE_RANGES + 100;
+        OwnedLock lock = ledger.fundLock(coinCount + 1);
+        Certificate first = settle(lock, 0, 1, 0, 1, 2);
+        List<Certificate> others = new ArrayList<>(IntStream.range(1, coinCount)
+                .mapToObj(offset -> ledger.certify(ledger.createSpend(lock, offset, 1, merchant), 2, 3, 4))
+                .toList());
+        Collections.shuffle(others, new Random(1));
+        for (int start = 0; start < others.size(); start += 500) {
+            ledger.submit(others.subList(start, Math.min(others.size(), start + 500)));
+        }
+        ledger.simulation.runFor(Duration.ofSeconds(70));
+        SimulatedMachine node = ledger.machines.get(machineIndex);
+        List<Spend> wideSpends = IntStream.concat(
+                        IntStream.range(ConflictScan.PAGE_RANGES - 20, ConflictScan.PAGE_RANGES + 20),
+                        IntStream.range(coinCount - 24, coinCount))
+                .mapToObj(width -> ledger.createSpend(lock, 0, width, merchant).spend())
+                .toList();
+        for (Spend spend : wideSpends) {
+            assertThat(query(node, LedgerMethods.FIND_CONFLICTS, List.of(spend)).certificates())
+                    .extracting(Certificate::id)
+                    .contains(first.id());
+        }
+
+        List<Integer> answeredSizes = new ArrayList<>();
+        for (List<Spend> spends : List.of(
+                wideSpends, List.of(ledger.createSpend(lock, 0, 2, merchant).spend()))) {
+            ledger.clientEnvironment
+                    .getNetwork()
+                    .call(
+                            node.getEndpoint(),
+                            LedgerMethods.FIND_CONFLICTS,
+                            spends,
+                            Duration.ofSeconds(30),
+                            result -> answeredSizes.add(
+                                    result.map(_ -> spends.size()).getOrThrow()));
+        }
+        ledger.simulation.runUntil(() -> answeredSizes.size() == 2, Duration.ofSeconds(30));
+
+        assertThat(answeredSizes).containsExactly(1, wideSpends.size());
     }
 
     /** Members 3 and 4 voted only for the claim, which consumed no coin. */

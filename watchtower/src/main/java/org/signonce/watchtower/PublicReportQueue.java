@@ -2,13 +2,18 @@ package org.signonce.watchtower;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.api.watchtower.VoteReport;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.codec.Empty;
@@ -34,6 +39,14 @@ final class PublicReportQueue {
 
     private static final int MAX_BYTES_FOR_SMALL_REPORT = 12 << 20;
 
+    /** The nodes of a vote tree and the vote that one leaf decodes to. In a run, a leaf takes no byte of the report. */
+    private static final int DECODED_LEAF_BYTES = 200;
+
+    private static final int DECODED_ROOT_BYTES = 300;
+
+    /** @param sizeBytes what the report's vote trees and signatures take in memory */
+    private record DecodedReport(List<List<Certificate>> slices, long sizeBytes) {}
+
     /** One use of the worker thread, which runs {@code onFinished} afterwards. */
     @FunctionalInterface
     private interface Step {
@@ -54,6 +67,10 @@ final class PublicReportQueue {
     private final SequencedMap<Long, Connection> connections = new LinkedHashMap<>();
 
     private int queuedBytes;
+    /** The sizes of the decoded reports, the small and the large ones apart. One large report can exceed both limits. */
+    private long smallDecodedBytes;
+
+    private long largeDecodedBytes;
 
     PublicReportQueue(Environment environment, NetworkId networkId, OverlapDetector detector, ReportSource source) {
         this.environment = environment;
@@ -62,7 +79,7 @@ final class PublicReportQueue {
         this.source = source;
     }
 
-    /** Answers once {@code report} is decoded. Returns false, without an answer, if a limit is reached. */
+    /** Answers once {@code report} is decoded, with a refusal if it has no space then. Returns false, without an answer, if a limit is reached. */
     boolean tryAdd(long connectionId, VoteReport report, Responder<Empty> responder) {
         Connection connection = connections.getOrDefault(connectionId, new Connection());
         int reportBytes = getChargedBytes(report);
@@ -98,18 +115,27 @@ final class PublicReportQueue {
     }
 
     private void addSlices(
-            Connection connection,
-            VoteReport report,
-            CallResult<List<List<Certificate>>> decoded,
-            Responder<Empty> responder) {
+            Connection connection, VoteReport report, CallResult<DecodedReport> decoded, Responder<Empty> responder) {
         switch (decoded) {
-            case CallResult.Success<List<List<Certificate>>>(List<List<Certificate>> slices) -> {
-                responder.respond(Empty.INSTANCE);
-                slices.forEach(slice -> connection.steps.add(
-                        onFinished -> detector.addUntrusted(source, report.conflictRefused(), slice, onFinished)));
+            case CallResult.Success<DecodedReport>(DecodedReport(var slices, long sizeBytes)) -> {
+                if (sizeBytes > SMALL_REPORT_BYTES
+                        ? largeDecodedBytes >= MAX_BYTES_FOR_LARGE_REPORT
+                        : smallDecodedBytes >= MAX_BYTES_FOR_SMALL_REPORT) {
+                    responder.fail(
+                            ErrorCode.OVERLOADED,
+                            "no space for a report that decodes to %d bytes".formatted(sizeBytes));
+                } else {
+                    responder.respond(Empty.INSTANCE);
+                    addDecodedBytes(sizeBytes, 1);
+                    slices.forEach(slice -> connection.steps.add(
+                            onFinished -> detector.addUntrusted(source, report.conflictRefused(), slice, onFinished)));
+                    connection.steps.add(onFinished -> {
+                        addDecodedBytes(sizeBytes, -1);
+                        environment.execute(onFinished);
+                    });
+                }
             }
-            case CallResult.Failure<List<List<Certificate>>> failure ->
-                responder.fail(failure.code(), failure.message());
+            case CallResult.Failure<DecodedReport> failure -> responder.fail(failure.code(), failure.message());
         }
         int reportBytes = getChargedBytes(report);
         connection.steps.add(onFinished -> {
@@ -119,7 +145,15 @@ final class PublicReportQueue {
         });
     }
 
-    private CallResult<List<List<Certificate>>> decodeSlices(VoteReport report) {
+    private void addDecodedBytes(long sizeBytes, int sign) {
+        if (sizeBytes > SMALL_REPORT_BYTES) {
+            largeDecodedBytes += sign * sizeBytes;
+        } else {
+            smallDecodedBytes += sign * sizeBytes;
+        }
+    }
+
+    private CallResult<DecodedReport> decodeSlices(VoteReport report) {
         List<Certificate> certificates;
         try {
             certificates = CertificateBundle.CODEC
@@ -139,7 +173,15 @@ final class PublicReportQueue {
             slices.getLast().add(certificate);
             voteCount += certificate.votes().size();
         }
-        return new CallResult.Success<>(slices);
+        Set<SignedRoot> roots = Collections.newSetFromMap(new IdentityHashMap<>());
+        certificates.forEach(certificate -> certificate.votes().forEach(vote -> roots.add(vote.root())));
+        long leafCount = roots.stream()
+                .map(SignedRoot::tree)
+                .distinct()
+                .mapToLong(VoteTree::getLeafCount)
+                .sum();
+        return new CallResult.Success<>(
+                new DecodedReport(slices, leafCount * DECODED_LEAF_BYTES + (long) roots.size() * DECODED_ROOT_BYTES));
     }
 
     /** Includes the queue's own memory, so that empty reports are bounded too. */

@@ -1,8 +1,6 @@
 package org.signonce.watchtower;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -107,7 +105,8 @@ final class SettledSpendComparer {
         private final ReportSource source;
         private final PartitionCaller caller;
         private final OverlapQueue overlaps;
-        private final ArrayDeque<Certificate> conflicts = new ArrayDeque<>();
+        private final ConflictQueue conflicts = new ConflictQueue(MAX_QUEUED_CONFLICTS / callers.size());
+        private boolean isFetchScheduled;
         private int queriesInFlight;
 
         Lane(ReportSource source, PartitionCaller caller) {
@@ -123,14 +122,15 @@ final class SettledSpendComparer {
         }
 
         void addConflict(Certificate certificate) {
-            if (conflicts.size() >= MAX_QUEUED_CONFLICTS / callers.size()) {
+            if (!conflicts.tryAdd(certificate)) {
                 droppedConflicts.increment();
-                return;
+            } else if (!isFetchScheduled) {
+                isFetchScheduled = true;
+                environment.schedule(CONFLICT_BATCH_DELAY, () -> {
+                    isFetchScheduled = false;
+                    fetchCertificates();
+                });
             }
-            if (conflicts.isEmpty()) {
-                environment.schedule(CONFLICT_BATCH_DELAY, this::fetchCertificates);
-            }
-            conflicts.addLast(certificate);
         }
 
         /** Decodes each report once. */
@@ -154,10 +154,10 @@ final class SettledSpendComparer {
         }
 
         private void fetchCertificates() {
-            while (!conflicts.isEmpty() && queriesInFlight < MAX_CONFLICT_QUERIES_IN_FLIGHT) {
-                List<Certificate> batch = new ArrayList<>();
-                while (!conflicts.isEmpty() && batch.size() < SPENDS_PER_CONFLICT_QUERY) {
-                    batch.add(conflicts.removeFirst());
+            while (queriesInFlight < MAX_CONFLICT_QUERIES_IN_FLIGHT) {
+                List<Certificate> batch = conflicts.takeBatch(SPENDS_PER_CONFLICT_QUERY);
+                if (batch.isEmpty()) {
+                    return;
                 }
                 queriesInFlight++;
                 caller.sendQuery(
@@ -165,6 +165,7 @@ final class SettledSpendComparer {
                         batch.stream().map(Certificate::spend).toList(),
                         settled -> environment.offload(() -> extractEvidence(batch, settled), evidence -> {
                             evidence.forEach(evidenceListener);
+                            conflicts.finishBatch(batch);
                             queriesInFlight--;
                             fetchCertificates();
                         }));

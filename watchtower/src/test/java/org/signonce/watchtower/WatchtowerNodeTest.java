@@ -24,6 +24,7 @@ import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedRoot;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
@@ -34,6 +35,7 @@ import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.watchtower.VoteReport;
 import org.signonce.protocol.api.watchtower.WatchtowerMethods;
+import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
@@ -540,6 +542,80 @@ class WatchtowerNodeTest {
         simulation.runFor(Duration.ofSeconds(3));
 
         assertThat(listConvicted()).isEqualTo(listOperators(0, 1));
+    }
+
+    /** The ledger never finishes a query about the first owner, like one for a spend that overlaps millions of others. */
+    @Test
+    void repeatedVotesOfOneOwnerTakeOneQueryAndDelayNoOtherEvidence() {
+        Certificate costly = certify(0, 100, 4);
+        var routing = new LedgerRouting(directory);
+        owner = Stream.generate(network::createKey)
+                .filter(key ->
+                        routing.getLockPartition(0, key.getPublicKey()) == routing.getSpendPartition(costly.spend()))
+                .findFirst()
+                .orElseThrow();
+        lock = network.createLock(owner, 1_000);
+        Certificate settled = certify(0, 100, 0, 1, 2);
+        List<Spend> costlySpends = new ArrayList<>();
+        getMachine(1).kill();
+        simulation
+                .addMachine(getLedgerNodes(settled).mirror())
+                .boot()
+                .getNetwork()
+                .register(LedgerMethods.FIND_CONFLICTS, (_, spends, responder) -> {
+                    if (spends.stream().anyMatch(spend -> spend.id().equals(costly.id()))) {
+                        costlySpends.addAll(spends);
+                    } else {
+                        responder.respond(new CertificateBundle(List.of(settled)));
+                    }
+                });
+        var client = new WatchtowerClient(gateway, directory);
+        client.reportConflicts(0, new CertificateBundle(Collections.nCopies(1_024, costly)).encode());
+        simulation.runFor(Duration.ofSeconds(1));
+
+        client.reportConflicts(0, new CertificateBundle(List.of(certify(0, 50, 0))).encode());
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(listConvicted()).isEqualTo(listOperators(0, 1));
+        assertThat(costlySpends).hasSize(1);
+    }
+
+    /** Each tree is one run over all spends, so a report of 63 kB decodes to about 8 MB. */
+    @Test
+    void anonymousReportsCountAtTheirDecodedSize() {
+        List<Payment> payments = IntStream.range(0, 290)
+                .mapToObj(offset -> network.createPayment(owner, lock, offset, 1))
+                .toList();
+        ByteWriter bundle = new ByteWriter().writeByte(2).writeVarint(payments.size());
+        payments.forEach(payment -> bundle.write(payment.signedSpend()));
+        bundle.writeList(listOperators(0, 1)).writeVarint(Certificate.MAX_VOTES);
+        for (int count = 0; count < Certificate.MAX_VOTES; count++) {
+            bundle.writeVarint(1)
+                    .writeVarint(0)
+                    .write(payments.get(count).signedSpend().signature());
+            bundle.writeByte(3).writeVarint(0).writeVarint(payments.size());
+        }
+        getMachine(0).setOffloadLatency(DelayRange.ofMicros(10_000, 10_001));
+        List<ErrorCode> errors = new ArrayList<>();
+        for (int index = 0; index < 10; index++) {
+            simulation
+                    .addClientMachine("flooder-" + index)
+                    .boot()
+                    .getNetwork()
+                    .call(
+                            WATCHTOWERS.getFirst(),
+                            WatchtowerMethods.REPORT_VOTES,
+                            new VoteReport(false, bundle.toByteArray()),
+                            Duration.ofSeconds(5),
+                            result -> errors.add(getErrorCode(result)));
+        }
+        simulation.runUntil(() -> errors.size() == 10, Duration.ofSeconds(5));
+
+        assertThat(errors).containsOnlyOnce((ErrorCode) null).containsOnly(null, ErrorCode.OVERLOADED);
+        assertThat(getErrorCode(call(stranger, new CertificateBundle(List.of(certify(0, 1, 0))).encode())))
+                .isNull();
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(getErrorCode(call(stranger, bundle.toByteArray()))).isNull();
     }
 
     @Test

@@ -5,15 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.state.command.Command;
-import org.signonce.ledger.state.query.PartitionView;
+import org.signonce.ledger.state.query.ConflictScan;
 import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
@@ -24,9 +22,9 @@ import org.signonce.protocol.api.ledger.OverlapMethods;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.deferred.DeferredMethods;
 import org.signonce.protocol.rpc.ErrorCode;
-import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Responder;
 
 /**
@@ -51,63 +49,67 @@ public final class ConflictService {
     }
 
     public void register() {
-        serveQuery(
-                OverlapMethods.FIND_OVERLAPS,
-                ranges -> {
-                    partition
-                            .getView()
-                            .prefetchLocks(
-                                    ranges.stream().map(range -> range.input().lockId()));
-                    return OverlapMethods.listOverlapped(
-                            DataNotLoaded.mapEach(ranges, partition.getView()::isOverlapped));
-                },
-                (overlapped, responder) -> responder.respond(overlapped));
-        serveQuery(LedgerMethods.FIND_CONFLICTS, this::findConflicts, this::sendCertificates);
-        serveQuery(
-                DeferredMethods.FIND_DOUBLE_SPENDS,
-                signed -> findConflicts(
-                        signed.spend().owner().verify(signed.id(), signed.signature())
-                                ? List.of(signed.spend())
-                                : List.of()),
-                this::sendCertificates);
+        environment
+                .getNetwork()
+                .register(
+                        OverlapMethods.FIND_OVERLAPS,
+                        (caller, ranges, responder) -> submitLookup(
+                                caller,
+                                responder,
+                                () -> {
+                                    partition
+                                            .getView()
+                                            .prefetchLocks(ranges.stream()
+                                                    .map(range -> range.input().lockId()));
+                                    return OverlapMethods.listOverlapped(
+                                            DataNotLoaded.mapEach(ranges, partition.getView()::isOverlapped));
+                                },
+                                responder::respond));
+        environment.getNetwork().register(LedgerMethods.FIND_CONFLICTS, this::startScan);
+        environment
+                .getNetwork()
+                .register(
+                        DeferredMethods.FIND_DOUBLE_SPENDS,
+                        (caller, signed, responder) -> startScan(
+                                caller,
+                                signed.spend().owner().verify(signed.id(), signed.signature())
+                                        ? List.of(signed.spend())
+                                        : List.of(),
+                                responder));
     }
 
-    /** Passes the result of {@code lookup} to {@code sender} once the history that it reads is loaded. */
-    private <Q, T, R> void serveQuery(Method<Q, R> method, Function<Q, T> lookup, BiConsumer<T, Responder<R>> sender) {
-        environment.getNetwork().register(method, (caller, request, responder) -> {
-            QueryScheduler.Query query =
-                    onFinished -> loader.query(() -> new CallResult.Success<>(lookup.apply(request)), result -> {
-                        switch (result) {
-                            case CallResult.Success<T>(T found) -> sender.accept(found, responder);
-                            case CallResult.Failure<T> failure -> responder.fail(failure.code(), failure.message());
-                        }
-                        onFinished.run();
-                    });
-            if (partition.admitUncommitted(responder)) {
-                scheduler.submitQuery(caller, responder, query);
+    /** Passes the result of {@code lookup} to {@code callback} once the history that it reads is loaded, or fails {@code responder}. */
+    private <T> void submitLookup(Caller caller, Responder<?> responder, Supplier<T> lookup, Consumer<T> callback) {
+        QueryScheduler.Query query =
+                onFinished -> loader.query(() -> new CallResult.Success<>(lookup.get()), result -> {
+                    onFinished.run();
+                    switch (result) {
+                        case CallResult.Success<T>(T found) -> callback.accept(found);
+                        case CallResult.Failure<T> failure -> responder.fail(failure.code(), failure.message());
+                    }
+                });
+        if (partition.admitUncommitted(responder)) {
+            scheduler.submitQuery(caller, responder, query);
+        }
+    }
+
+    private void startScan(Caller caller, List<Spend> spends, Responder<CertificateBundle> responder) {
+        runScan(caller, new ConflictScan(spends, environment.getMonotonicMillis()), responder);
+    }
+
+    /** Each step takes a new turn. */
+    private void runScan(Caller caller, ConflictScan scan, Responder<CertificateBundle> responder) {
+        submitLookup(caller, responder, () -> scan.readStep(partition.getView()::readConflicts), pages -> {
+            if (scan.addStep(pages, environment.getMonotonicMillis())) {
+                runScan(caller, scan, responder);
+            } else {
+                Map<Long, Set<Integer>> indexesByPosition = scan.getIndexesByPosition();
+                indexesByPosition
+                        .keySet()
+                        .removeIf(position -> position >= partition.getLog().getCommittedPosition());
+                sendCertificates(indexesByPosition, responder);
             }
         });
-    }
-
-    private Map<Long, Set<Integer>> findConflicts(List<Spend> spends) {
-        Map<Long, Set<Integer>> indexesByPosition = locateConflicts(spends, partition.getView()::findConflicts);
-        indexesByPosition
-                .keySet()
-                .removeIf(position -> position >= partition.getLog().getCommittedPosition());
-        return indexesByPosition;
-    }
-
-    /** Returns the certificates that {@code finder} returns for {@code spends}, as their indexes in their bundles by log position. */
-    static Map<Long, Set<Integer>> locateConflicts(
-            List<Spend> spends, Function<Spend, List<PartitionView.CertificateLocation>> finder) {
-        Map<Long, Set<Integer>> indexesByPosition = new TreeMap<>();
-        DataNotLoaded.forEach(
-                spends,
-                spend -> finder.apply(spend)
-                        .forEach(location -> indexesByPosition
-                                .computeIfAbsent(location.logPosition(), _ -> new TreeSet<>())
-                                .add(location.bundleIndex())));
-        return indexesByPosition;
     }
 
     private void sendCertificates(Map<Long, Set<Integer>> indexesByPosition, Responder<CertificateBundle> responder) {

@@ -2,16 +2,14 @@ package org.signonce.ledger.service;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.signonce.ledger.history.StreamReader;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.replica.SnapshotHead;
 import org.signonce.ledger.state.command.Command;
+import org.signonce.ledger.state.query.ConflictScan;
 import org.signonce.ledger.state.query.SettledRangeIndex;
 import org.signonce.ledger.store.HistoryFile;
-import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.OverlapMethods.VotedRange;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.disk.SnapshotFile;
@@ -85,8 +83,7 @@ final class IndexedMirror {
         return history.runBlocking(reader, () -> index.checkOverlaps(ranges, history));
     }
 
-    Map<Long, Set<Integer>> findConflicts(StreamReader reader, List<Spend> spends) {
-        return history.runBlocking(
-                reader, () -> ConflictService.locateConflicts(spends, spend -> index.findConflicts(spend, history)));
+    List<ConflictScan.Page> readConflicts(StreamReader reader, ConflictScan scan) {
+        return history.runBlocking(reader, () -> scan.readStep(task -> index.readConflicts(task, history)));
     }
 }

@@ -10,6 +10,7 @@ import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.MirroredLog;
 import org.signonce.ledger.replica.SnapshotFollower;
 import org.signonce.ledger.state.command.Command;
+import org.signonce.ledger.state.query.ConflictScan;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Vote;
@@ -66,9 +67,7 @@ public final class MirrorConflictService {
                         callback));
         serveQuery(
                 LedgerMethods.FIND_CONFLICTS,
-                (spends, callback) -> indexer.submitLookup(
-                        (indexed, reader) -> indexed.findConflicts(reader, spends),
-                        CallResult.forwardFailure(callback, found -> readCertificates(found, callback))));
+                (spends, callback) -> runScan(new ConflictScan(spends, environment.getMonotonicMillis()), callback));
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge(
                 "signonce_ledger_mirror_index_bytes", "Heap of the index of settled ranges", indexer::getSizeBytes);
@@ -97,6 +96,18 @@ public final class MirrorConflictService {
                         result.sendTo(responder);
                     }));
         });
+    }
+
+    /** Each step waits behind the lookups that have arrived meanwhile. */
+    private void runScan(ConflictScan scan, Consumer<CallResult<CertificateBundle>> callback) {
+        indexer.submitLookup(
+                (indexed, reader) -> indexed.readConflicts(reader, scan), CallResult.forwardFailure(callback, pages -> {
+                    if (scan.addStep(pages, environment.getMonotonicMillis())) {
+                        runScan(scan, callback);
+                    } else {
+                        readCertificates(scan.getIndexesByPosition(), callback);
+                    }
+                }));
     }
 
     private void readCertificates(

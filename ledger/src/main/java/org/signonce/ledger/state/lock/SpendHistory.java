@@ -29,7 +29,7 @@ import org.signonce.protocol.crypto.NetworkId;
  * from left to right touches the tree once per full leaf, and any other order costs logarithmic time.
  */
 public final class SpendHistory {
-    private static final int LEAF_CAPACITY = 16;
+    public static final int LEAF_CAPACITY = 16;
     private static final int NODE_CAPACITY = 16;
 
     /**
@@ -166,7 +166,7 @@ public final class SpendHistory {
                 leaves.size() == 1 ? cursor.rootPointer() : appendLeaf(cursor.rootPointer(), leaves.getFirst()));
     }
 
-    /** Returns up to {@code maxCount} ranges that overlap {@code input}. */
+    /** Returns up to {@code maxCount} ranges that overlap {@code input}, from the rightmost leaves. */
     public List<SpentRange> findOverlaps(Cursor cursor, Input input, int maxCount) {
         return history.lookUp(source -> {
             List<SpentRange> found = new ArrayList<>();

@@ -25,7 +25,6 @@ import org.signonce.ledger.state.registry.RegistryReplica;
 import org.signonce.ledger.state.reversal.Reversals;
 import org.signonce.ledger.state.spend.SpendAnnotation;
 import org.signonce.ledger.state.spend.SpendFeed;
-import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.AccountDetails;
@@ -323,21 +322,16 @@ public final class PartitionView {
         return inputLocks.stream().allMatch(LockEntry::isLive) ? SpendVerdict.UNDECIDED : SpendVerdict.RECLAIMED;
     }
 
-    /** Returns the settled certificates that conflict with {@code spend}: a few, and one of each other member that voted for any. */
-    public List<CertificateLocation> findConflicts(Spend spend) {
+    /** See {@link ConflictScan.PageReader}. */
+    public ConflictScan.Page readConflicts(ConflictScan.Task task) {
         List<LockEntry> inputLocks = new ArrayList<>();
-        if (data.spends().resolveInputs(spend, inputLocks) != null) {
-            return List.of();
+        if (data.spends().resolveInputs(task.spend(), inputLocks) != null) {
+            return ConflictScan.Page.EMPTY;
         }
-        var selection = new ConflictSelection(spend);
-        for (int index = 0; index < inputLocks.size(); index++) {
-            Input input = spend.inputs().get(index);
-            data.spends()
-                    .findOverlaps(inputLocks.get(index), input, Integer.MAX_VALUE)
-                    .forEach(selection::offerRecord);
-            new ClaimedInputs(data.historyIndex()).findOverlaps(input).forEach(selection::offerRecord);
-        }
-        return selection.getLocations();
+        return new ConflictScan.Page(
+                data.spends().findOverlaps(inputLocks.get(task.inputIndex()), task.range(), ConflictScan.PAGE_RANGES),
+                List.of(),
+                task.isFirstPage() ? new ClaimedInputs(data.historyIndex()).findOverlaps(task.range()) : List.of());
     }
 
     public boolean isOverlapped(OverlapMethods.VotedRange range) {

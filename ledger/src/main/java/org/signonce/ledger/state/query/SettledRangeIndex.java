@@ -28,7 +28,6 @@ import org.signonce.runtime.IntervalForest;
  * <p>IDs are stored as hashes with a secret seed, so nobody can choose two that collide. One thread at a time uses an index.
  */
 public final class SettledRangeIndex {
-    private static final int MAX_RANGES_PER_INPUT = 65_536;
 
     // Columns of locks, whose rows are those of the snapshot's lock table.
     private static final int ID_HASH = 0;
@@ -49,8 +48,6 @@ public final class SettledRangeIndex {
     private static final int VOTERS = 2;
 
     private static final int BUNDLE_INDEX_BITS = 12;
-
-    private record Location(long logPosition, int bundleIndex, MemberSet voters) {}
 
     private final NetworkId networkId;
     private final LongTable locks = new LongTable(LOCK_COLUMNS);
@@ -120,35 +117,39 @@ public final class SettledRangeIndex {
         var spendHistory = new SpendHistory(networkId, history);
         return DataNotLoaded.mapEach(
                 ranges,
-                range -> !findLogged(range).isEmpty()
+                range -> hasLoggedOverlap(range)
                         || findInSnapshot(range.input(), 1, closedLocks, spendHistory).stream()
                                 .anyMatch(record -> !record.isRecordOf(range)));
     }
 
-    /** Returns the certificates that conflict with {@code spend}. */
-    public List<PartitionView.CertificateLocation> findConflicts(Spend spend, HistoryFile history) {
+    /** See {@link ConflictScan.PageReader}. */
+    public ConflictScan.Page readConflicts(ConflictScan.Task task, HistoryFile history) {
         var historyIndex = new HistoryIndex(networkId, history, 0);
-        var spendHistory = new SpendHistory(networkId, history);
-        var selection = new ConflictSelection(spend);
-        for (Input input : spend.inputs()) {
-            findInSnapshot(input, MAX_RANGES_PER_INPUT, historyIndex, spendHistory)
-                    .forEach(selection::offerRecord);
-            findLogged(new VotedRange(spend.id(), input))
-                    .forEach(logged ->
-                            selection.offerCertificate(logged.logPosition(), logged.bundleIndex(), logged.voters()));
-            new ClaimedInputs(historyIndex).findOverlaps(input).forEach(selection::offerRecord);
-        }
-        return selection.getLocations();
+        Input range = task.range();
+        return new ConflictScan.Page(
+                findInSnapshot(range, ConflictScan.PAGE_RANGES, historyIndex, new SpendHistory(networkId, history)),
+                task.isFirstPage() ? findLogged(new VotedRange(task.spend().id(), range)) : List.of(),
+                task.isFirstPage() ? new ClaimedInputs(historyIndex).findOverlaps(range) : List.of());
     }
 
-    private List<Location> findLogged(VotedRange range) {
+    private boolean hasLoggedOverlap(VotedRange range) {
         Input input = range.input();
         long spendHash = rowsById.computeKeyHash(range.spendId());
-        List<Location> locations = new ArrayList<>();
+        return loggedRanges.hasOverlap(
+                rowsById.computeKeyHash(input.lockId()),
+                input.offset(),
+                input.end(),
+                node -> loggedRanges.get(node, SPEND_HASH) != spendHash);
+    }
+
+    private List<ConflictScan.LoggedCertificate> findLogged(VotedRange range) {
+        Input input = range.input();
+        long spendHash = rowsById.computeKeyHash(range.spendId());
+        List<ConflictScan.LoggedCertificate> locations = new ArrayList<>();
         loggedRanges.forEachOverlap(rowsById.computeKeyHash(input.lockId()), input.offset(), input.end(), node -> {
             if (loggedRanges.get(node, SPEND_HASH) != spendHash) {
                 long positionAndIndex = loggedRanges.get(node, POSITION_AND_INDEX);
-                locations.add(new Location(
+                locations.add(new ConflictScan.LoggedCertificate(
                         positionAndIndex >>> BUNDLE_INDEX_BITS,
                         (int) (positionAndIndex & ((1 << BUNDLE_INDEX_BITS) - 1)),
                         new MemberSet(loggedRanges.get(node, VOTERS))));
