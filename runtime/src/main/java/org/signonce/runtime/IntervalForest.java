@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * One insert-only interval tree per key, in primitive arrays. The trees are treaps with secret priorities, so an owner
@@ -73,9 +74,17 @@ public final class IntervalForest {
 
     /** Visits the nodes of {@code key} that overlap {@code [start, end)}. Like an insertion, it may change the forest. */
     public void forEachOverlap(long key, long start, long end, IntConsumer visitor) {
+        hasOverlap(key, start, end, node -> {
+            visitor.accept(node);
+            return false;
+        });
+    }
+
+    /** Like {@link #forEachOverlap}, but it stops and returns true at the first node that satisfies {@code predicate}. */
+    public boolean hasOverlap(long key, long start, long end, IntPredicate predicate) {
         long head = headsByKey.get(key);
         if (isAboveAll(head, start)) {
-            return;
+            return false;
         }
         int node = (int) head;
         for (int stepCount = 0; stepCount < MAX_LIST_STEPS && isListedAbove(node, start); stepCount++) {
@@ -85,7 +94,7 @@ public final class IntervalForest {
             head = (head & ~NODE_MASK) | buildTree((int) head);
             headsByKey.put(key, head);
         }
-        visitList((int) head, start, end, visitor);
+        return visitList((int) head, start, end, predicate);
     }
 
     private boolean isListedAbove(int node, long offset) {
@@ -93,15 +102,13 @@ public final class IntervalForest {
     }
 
     /** Visits the overlaps in the list that ends with {@code node}, and in the tree below it. */
-    private void visitList(int node, long start, long end, IntConsumer visitor) {
+    private boolean visitList(int node, long start, long end, IntPredicate predicate) {
         if (get(node, SUBTREE_END) != LISTED) {
-            visitOverlaps(node, start, end, visitor);
-        } else if (get(node, END) > start) {
-            visitList((int) get(node, CHILDREN), start, end, visitor);
-            if (get(node, START) < end) {
-                visitor.accept(node);
-            }
+            return visitOverlaps(node, start, end, predicate);
         }
+        return get(node, END) > start
+                && (visitList((int) get(node, CHILDREN), start, end, predicate)
+                        || (get(node, START) < end && predicate.test(node)));
     }
 
     private static boolean isAboveAll(long head, long start) {
@@ -139,16 +146,19 @@ public final class IntervalForest {
         chunks.get(node / CHUNK_NODES)[node % CHUNK_NODES * NODE_LONGS + field] = value;
     }
 
-    private void visitOverlaps(int root, long start, long end, IntConsumer visitor) {
+    private boolean visitOverlaps(int root, long start, long end, IntPredicate predicate) {
         for (int node = root; node != NONE && get(node, SUBTREE_END) > start; node = getRight(node)) {
-            visitOverlaps(getLeft(node), start, end, visitor);
-            if (get(node, START) >= end) {
-                return;
+            if (visitOverlaps(getLeft(node), start, end, predicate)) {
+                return true;
             }
-            if (get(node, END) > start) {
-                visitor.accept(node);
+            if (get(node, START) >= end) {
+                return false;
+            }
+            if (get(node, END) > start && predicate.test(node)) {
+                return true;
             }
         }
+        return false;
     }
 
     /** Returns the root of the subtree after the insertion. */

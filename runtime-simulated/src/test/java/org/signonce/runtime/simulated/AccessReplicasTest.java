@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,6 +162,31 @@ class AccessReplicasTest {
 
         assertThat(describeResult(callAsIssuer(primary, AccessMethods.PUT_ANNOUNCEMENT, announcement)))
                 .isEqualTo("INVALID_ARGUMENT");
+    }
+
+    @Test
+    void limitsTheAnnouncementsOfAnAdministratorButNotTheIssuersReset() {
+        Environment administrator =
+                simulation.addMachine(new Endpoint("acme", "admin", 1)).boot();
+        LongFunction<String> announce =
+                serial -> describeResult(simulation.<CallResult<Empty>>await(callback -> administrator
+                        .getNetwork()
+                        .call(
+                                primary.getEndpoint(),
+                                AccessMethods.PUT_ANNOUNCEMENT,
+                                signAnnouncement(serial),
+                                TIMEOUT,
+                                callback)));
+
+        List<String> results = LongStream.rangeClosed(1, 40).mapToObj(announce).toList();
+
+        assertThat(results.subList(0, 32)).containsOnly("served");
+        assertThat(results.subList(32, 40)).filteredOn("OVERLOADED"::equals).hasSizeGreaterThanOrEqualTo(7);
+        callAsIssuer(primary, AccessMethods.PUT_ANNOUNCEMENT, signAnnouncement(41))
+                .getOrThrow();
+        assertThat(announce.apply(41)).isEqualTo("served");
+        simulation.runFor(TIMEOUT);
+        assertThat(announce.apply(42)).isEqualTo("served");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.signonce.runtime.access;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.OperatorAnnouncement;
@@ -29,6 +30,7 @@ public final class AnnouncementReplica {
     private final @Nullable Endpoint ledgerPeer;
     private final PeerSynchronization synchronization;
     private final boolean requiresLedgerAnswer;
+    private final AnnouncementLimiter limiter = new AnnouncementLimiter();
 
     /**
      * Creates a gateway's replica. Guarantors rely on it during a ledger outage, and the stored copy may be outdated, so
@@ -93,32 +95,56 @@ public final class AnnouncementReplica {
     /** Takes new announcements from the operators of the network directory and of {@code facts}. */
     public void acceptAnnouncements(LedgerFacts facts) {
         environment.getNetwork().register(AccessMethods.PUT_ANNOUNCEMENT, (caller, next, responder) -> {
+            // The issuer has no certificate and no limit, so that a thief of an administrator's keys cannot delay its
+            // reset.
+            String organization = caller.organization();
+            boolean isChange = next.serial() > table.getSerial(next.getOrganization());
+            if (organization != null
+                    && !limiter.tryStartCall(organization, isChange, environment.getMonotonicMillis())) {
+                responder.fail(
+                        ErrorCode.OVERLOADED,
+                        "operator %s may publish one announcement every %d s, after a burst of %d"
+                                .formatted(
+                                        organization,
+                                        AnnouncementLimiter.MILLIS_PER_CHANGE / 1_000,
+                                        AnnouncementLimiter.BURST_CHANGES));
+                return;
+            }
+            Consumer<CallResult<Empty>> callback = result -> {
+                if (organization != null) {
+                    limiter.finishCall(organization);
+                }
+                result.sendTo(responder);
+            };
             CallResult<Empty> result = putAnnouncement(facts, caller, next);
             if (result instanceof CallResult.Success && ledgerPeer != null) {
-                awaitMirror(ledgerPeer, next, responder, environment.getMonotonicMillis() + MIRROR_TIMEOUT_MILLIS);
+                awaitMirror(ledgerPeer, next, callback, environment.getMonotonicMillis() + MIRROR_TIMEOUT_MILLIS);
             } else {
-                result.sendTo(responder);
+                callback.accept(result);
             }
         });
     }
 
-    /** Responds once {@code mirror} has fetched {@code announcement}, which then survives the loss of this disk. */
+    /** Succeeds once {@code mirror} has fetched {@code announcement}, which then survives the loss of this disk. */
     private void awaitMirror(
-            Endpoint mirror, OperatorAnnouncement announcement, Responder<Empty> responder, long deadlineMillis) {
+            Endpoint mirror,
+            OperatorAnnouncement announcement,
+            Consumer<CallResult<Empty>> callback,
+            long deadlineMillis) {
         environment
                 .getNetwork()
                 .call(mirror, AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO, LedgerPolling.INTERVAL, result -> {
                     if (result instanceof CallResult.Success<List<OperatorAnnouncement>>(var stored)
                             && stored.contains(announcement)) {
-                        responder.respond(Empty.INSTANCE);
+                        callback.accept(new CallResult.Success<>(Empty.INSTANCE));
                     } else if (environment.getMonotonicMillis() >= deadlineMillis) {
-                        responder.fail(
+                        callback.accept(new CallResult.Failure<>(
                                 ErrorCode.UNAVAILABLE,
-                                "the mirror %s has not stored the announcement".formatted(mirror));
+                                "the mirror %s has not stored the announcement".formatted(mirror)));
                     } else {
                         environment.schedule(
                                 PeerSynchronization.POLL_INTERVAL,
-                                () -> awaitMirror(mirror, announcement, responder, deadlineMillis));
+                                () -> awaitMirror(mirror, announcement, callback, deadlineMillis));
                     }
                 });
     }

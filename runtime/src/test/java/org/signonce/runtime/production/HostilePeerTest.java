@@ -16,7 +16,11 @@ import java.security.cert.Certificate;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -25,11 +29,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.protocol.Committee;
+import org.signonce.protocol.NetworkParameters;
+import org.signonce.protocol.access.AccessMethods;
+import org.signonce.protocol.access.AccessPolicy;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
+import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
+import org.signonce.runtime.access.AccessGuard;
+import org.signonce.runtime.access.LedgerFacts;
+import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.tls.Pem;
@@ -119,6 +133,49 @@ class HostilePeerTest {
         fixture.server.runOnLoop(() -> fixture.heldResponders.forEach(responder -> responder.respond(new byte[0])));
         second.join().getOrThrow();
         assertThat(fixture.call(client, ECHO, new byte[1]).getOrThrow()).hasSize(1);
+    }
+
+    @Test
+    void shouldRefuseAnotherOperatorOnceItHasUsedItsShareOfTime() {
+        PublicKey key = SigningKey.generate(new Random(1)).getPublicKey();
+        var directory = new NetworkDirectory(
+                new NetworkParameters(
+                        TransportFixture.NETWORK_ID,
+                        key,
+                        key,
+                        0,
+                        1_000,
+                        1,
+                        NetworkParameters.DEFAULT_ACCEPT_MARGIN_MILLIS,
+                        NetworkParameters.DEFAULT_LOCK_LIFETIME_MILLIS),
+                List.of(),
+                List.of(),
+                List.of(new Committee(0, List.of(key), 1)),
+                List.of(new NetworkDirectory.LedgerPartition(fixture.endpoint, null)),
+                List.of(),
+                List.of());
+        fixture.server.runOnLoop(() -> {
+            var policy = new AccessPolicy(1, false, List.of(), List.of());
+            fixture.server.installGuard(
+                    new AccessGuard(fixture.server, directory, "alpha", () -> policy, LedgerFacts.NONE));
+            fixture.server.getNetwork().register(AccessMethods.GET_ANNOUNCEMENTS, (_, _, responder) -> {
+                LockSupport.parkNanos(TimeShare.MAX_STEP_NANOS);
+                responder.respond(List.of());
+            });
+        });
+
+        assertThat(findFirstFailure(TransportFixture.BETA.issue("operator")))
+                .hasValueSatisfying(
+                        failure -> assertFailure(failure, ErrorCode.OVERLOADED, "share of the server's time"));
+        assertThat(findFirstFailure(TransportFixture.ALPHA.issue("peer"))).isEmpty();
+    }
+
+    private Optional<? extends CallResult<?>> findFirstFailure(TlsIdentity identity) {
+        ProductionEnvironment caller = fixture.createEnvironment(identity);
+        return Stream.generate(() -> fixture.call(caller, AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO))
+                .limit(60)
+                .filter(CallResult.Failure.class::isInstance)
+                .findFirst();
     }
 
     @Test
