@@ -151,6 +151,16 @@ final class OperatorSelector {
         return indexes;
     }
 
+    /** Returns the mean latency of the fastest member outside the usual quorum, or 0 if every such member is failing. */
+    double estimateSubstituteLatencyMillis() {
+        for (int index : ranking) {
+            if (!usualQuorum.contains(index) && members[index].meanLatencyMillis < FAILING_LATENCY_MILLIS) {
+                return members[index].meanLatencyMillis;
+            }
+        }
+        return 0;
+    }
+
     private boolean isPreferred(int index) {
         return usualQuorum.contains(index) && members[index].meanLatencyMillis < FAILING_LATENCY_MILLIS;
     }

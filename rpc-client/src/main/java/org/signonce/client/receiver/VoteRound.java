@@ -71,6 +71,9 @@ final class VoteRound<T extends CertificateRequest> {
     private @Nullable Duration baseLatency;
 
     private boolean isHedged;
+    /** The members because of which the round has hedged. */
+    private MemberSet hedgedMembers = MemberSet.EMPTY;
+
     private boolean hasHedgedTwice;
     private boolean isLastVoteFromHedge;
 
@@ -91,7 +94,11 @@ final class VoteRound<T extends CertificateRequest> {
             this(
                     committee,
                     new OperatorSelector(committee.size()),
-                    new HedgeDelay(options.minHedgeDelayMillis(), options.maxHedgeDelayMillis()));
+                    new HedgeDelay(
+                            options.minHedgeDelayMillis(),
+                            options.maxHedgeDelayMillis(),
+                            committee.size(),
+                            committee.threshold()));
         }
     }
 
@@ -293,8 +300,8 @@ final class VoteRound<T extends CertificateRequest> {
             if (baseLatency != null && results.getLast().getCertificate() != null) {
                 hedgeDelay.recordRound(
                         usedHedgeDelay,
-                        getMillisSince(startNanos + baseLatency.toNanos()),
-                        isHedged && !isLastVoteFromHedge);
+                        Math.max(baseLatency.toNanos() / 1e6, selector.estimateSubstituteLatencyMillis()),
+                        isLastVoteFromHedge ? MemberSet.EMPTY : hedgedMembers);
             }
             hedgeTimer.cancel();
             if (openCallCount > 0) {
@@ -389,6 +396,7 @@ final class VoteRound<T extends CertificateRequest> {
             context.hedgedRounds.add(isHedged ? 0 : 1);
             hasHedgedTwice = isHedged;
             isHedged = true;
+            hedgedMembers = hedgedMembers.union(lateMembers);
         }
         // A running verification can still cause further calls.
         if (!lateMembers.isEmpty() || runningVerificationCount > 0) {

@@ -6,9 +6,12 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.signonce.protocol.MemberSet;
 
 class HedgeDelayTest {
-    private final HedgeDelay hedgeDelay = new HedgeDelay(20, 150);
+    private final HedgeDelay hedgeDelay = new HedgeDelay(20, 150, 7, 5);
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
@@ -33,7 +36,7 @@ class HedgeDelayTest {
         Duration usedDelay = hedgeDelay.getDelay();
 
         for (int round = 0; round < 10; round++) {
-            hedgeDelay.recordRound(usedDelay, 3_000, true);
+            hedgeDelay.recordRound(usedDelay, 3_000, MemberSet.of(round % 5));
         }
 
         assertThat(hedgeDelay.getDelay()).hasMillis(25);
@@ -51,6 +54,25 @@ class HedgeDelayTest {
         assertThat(hedgeDelay.getDelay()).hasMillis(20);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void faultyMembersThatOutrunEveryHedgeDoNotRaiseTheDelay(int faultyCount) {
+        for (int round = 0; round < 1_000; round++) {
+            hedgeDelay.recordRound(hedgeDelay.getDelay(), 5, MemberSet.of(round % faultyCount));
+        }
+
+        assertThat(hedgeDelay.getDelay()).isLessThanOrEqualTo(Duration.ofMillis(25));
+    }
+
+    @Test
+    void oneDistantMemberRaisesTheDelayToTheLatencyOfItsSubstitute() {
+        for (int round = 0; round < 100; round++) {
+            hedgeDelay.recordRound(hedgeDelay.getDelay(), 60, MemberSet.of(4));
+        }
+
+        assertThat(hedgeDelay.getDelay()).isBetween(Duration.ofMillis(60), Duration.ofMillis(75));
+    }
+
     /** Returns how many of the rounds hedged. */
     private int runRounds(int roundCount, DoubleSupplier quorumLatencyMillis, DoubleSupplier spareLatencyMillis) {
         int hedgeCount = 0;
@@ -61,7 +83,9 @@ class HedgeDelayTest {
             boolean isHedged = quorumMillis > delay.toMillis();
             hedgeCount += isHedged ? 1 : 0;
             hedgeDelay.recordRound(
-                    delay, Math.min(quorumMillis, hedgedMillis), isHedged && quorumMillis < hedgedMillis);
+                    delay,
+                    hedgedMillis - delay.toMillis(),
+                    isHedged && quorumMillis < hedgedMillis ? MemberSet.of(random.nextInt(5)) : MemberSet.EMPTY);
         }
         return hedgeCount;
     }
