@@ -2,8 +2,14 @@ package org.signonce.gateway.reversal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -23,6 +29,50 @@ class ListingLimiterTest {
 
         limiter.recordListing(merchant);
         assertThat(countAdmitted(merchant, 101)).isEqualTo(1_000);
+    }
+
+    /** The flood asks first in each interval, and its probes are forged, so none ends its limit. */
+    @ParameterizedTest
+    @CsvSource({"8, 200", "4000, 1000"})
+    void merchantsResumeBesideOneThatFloods(int merchantCount, long expectedMillis) {
+        List<PublicKey> waiting = new ArrayList<>(limitMerchants(merchantCount));
+        limiter.recordRefusal(merchant);
+
+        for (long nowMillis = 0; nowMillis <= expectedMillis; nowMillis += 100) {
+            assertThat(countAdmitted(merchant, nowMillis)).isLessThanOrEqualTo(8);
+            List<PublicKey> probed = listAdmitted(waiting, nowMillis);
+            probed.forEach(limiter::recordListing);
+            waiting.removeAll(Set.copyOf(probed));
+        }
+
+        assertThat(waiting).isEmpty();
+    }
+
+    @Test
+    void eachMerchantGetsAProbeBeforeAnyGetsASecond() {
+        List<PublicKey> merchants = limitMerchants(80);
+        List<PublicKey> probed = new ArrayList<>();
+
+        for (long nowMillis = 0; nowMillis < 2_000; nowMillis += 100) {
+            probed.addAll(listAdmitted(merchants, nowMillis));
+        }
+
+        assertThat(probed)
+                .isEqualTo(Stream.concat(merchants.stream(), merchants.stream()).toList());
+    }
+
+    private List<PublicKey> listAdmitted(List<PublicKey> merchants, long nowMillis) {
+        return merchants.stream()
+                .filter(other -> limiter.tryAdmit(other, nowMillis))
+                .toList();
+    }
+
+    private List<PublicKey> limitMerchants(int count) {
+        List<PublicKey> merchants = Stream.generate(() -> keys.createKey().getPublicKey())
+                .limit(count)
+                .toList();
+        merchants.forEach(limiter::recordRefusal);
+        return merchants;
     }
 
     private long countAdmitted(PublicKey payee, long nowMillis) {
