@@ -98,7 +98,13 @@ final class WalletCallLimiter {
         WalletBudget budget = rateBudgetsByNode.computeIfAbsent(node, _ -> new WalletBudget(MAX_RECENT_CALLS));
         boolean isAcquired = budget.tryAcquire(client, 1);
         if (isAcquired) {
-            environment.schedule(RATE_WINDOW, () -> budget.free(client, 1));
+            environment.schedule(RATE_WINDOW, () -> {
+                budget.free(client, 1);
+                // An operator's routing tables can name any number of nodes.
+                if (budget.getTotalUsage() == 0) {
+                    rateBudgetsByNode.remove(node);
+                }
+            });
         }
         return isAcquired;
     }

@@ -1,6 +1,9 @@
 package org.signonce.ledger.service;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.history.DataNotLoaded;
@@ -12,11 +15,12 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Responder;
 
 /**
  * Serves the guarantors' lookups of locks that the settlement feed has not covered. They have their own queue and reading thread.
- * Connections take turns, so hundreds of guarantors would otherwise precede each query that a failed tap's return needs.
+ * Callers take turns, so hundreds of guarantors would otherwise precede each query that a failed tap's return needs.
  */
 final class LockLookupService {
     /** A guarantor of release 0.4.0 asks about every paid lock, and so does one that has restarted. */
@@ -34,6 +38,7 @@ final class LockLookupService {
     private final HistoryLoader loader;
     private long currentSecond;
     private int admittedLockCount;
+    private final Map<Optional<String>, Integer> admittedLockCountsByOrganization = new HashMap<>();
 
     LockLookupService(Environment environment, Partition partition) {
         this.environment = environment;
@@ -64,7 +69,7 @@ final class LockLookupService {
             } else if (locks.size() > MAX_LOCKS_WHILE_LATE
                     && partition.getSettlementLag().isLate()) {
                 scheduler.refuseQuery(responder, "settlement is late; the settlement feed will cover these locks");
-            } else if (!tryAdmitLocks(locks.size())) {
+            } else if (!tryAdmitLocks(caller, locks.size())) {
                 scheduler.refuseQuery(
                         responder, "the partition looks up at most %d locks a second".formatted(MAX_LOCKS_PER_SECOND));
             } else {
@@ -73,13 +78,24 @@ final class LockLookupService {
         });
     }
 
-    private boolean tryAdmitLocks(int lockCount) {
+    /** An operator keeps its equal share after others have used up the rate. */
+    private boolean tryAdmitLocks(Caller caller, int lockCount) {
         long second = Math.floorDiv(environment.getMonotonicMillis(), 1000);
-        admittedLockCount = second == currentSecond ? admittedLockCount : 0;
-        currentSecond = second;
-        boolean isAdmitted = admittedLockCount + lockCount <= MAX_LOCKS_PER_SECOND;
-        admittedLockCount += isAdmitted ? lockCount : 0;
-        return isAdmitted;
+        if (second != currentSecond) {
+            currentSecond = second;
+            admittedLockCount = 0;
+            admittedLockCountsByOrganization.clear();
+        }
+        Optional<String> organization = Optional.ofNullable(caller.organization());
+        int ownCount = admittedLockCountsByOrganization.getOrDefault(organization, 0) + lockCount;
+        int operatorCount = Math.max(
+                1, partition.getSetup().routing().directory().operators().size());
+        if (admittedLockCount + lockCount > MAX_LOCKS_PER_SECOND && ownCount > MAX_LOCKS_PER_SECOND / operatorCount) {
+            return false;
+        }
+        admittedLockCount += lockCount;
+        admittedLockCountsByOrganization.put(organization, ownCount);
+        return true;
     }
 
     private <R> void runLookup(

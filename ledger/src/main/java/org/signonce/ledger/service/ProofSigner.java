@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.CallerQueue;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.RoundRobinQueue;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Caller;
 
 /**
- * Signs the answers of queries on worker threads. Connections take turns. The {@link QueryScheduler} bounds the queue, because a
+ * Signs the answers of queries on worker threads. Callers take turns. The {@link QueryScheduler} bounds the queue, because a
  * query is outstanding until it is signed.
  */
 final class ProofSigner {
@@ -25,7 +25,7 @@ final class ProofSigner {
     private record Job(int signatureCount, long deadlineMillis, Supplier<Runnable> signer, Runnable onExpired) {}
 
     private final Environment environment;
-    private final RoundRobinQueue<Long, Job> jobs = new RoundRobinQueue<>();
+    private final CallerQueue<Job> jobs = new CallerQueue<>();
     private int workerCount;
 
     ProofSigner(Environment environment) {
@@ -35,7 +35,7 @@ final class ProofSigner {
     /** Passes the result of {@code signer} to {@code reply}, or {@code OVERLOADED} if no worker is free in time. */
     <R> void signAnswer(Caller caller, int signatureCount, Supplier<R> signer, Consumer<CallResult<R>> reply) {
         jobs.addItem(
-                caller.connectionId(),
+                caller,
                 new Job(
                         signatureCount,
                         environment.getMonotonicMillis() + QueryScheduler.MAX_WAIT_MILLIS,
@@ -49,7 +49,7 @@ final class ProofSigner {
     }
 
     private void startWorkers() {
-        while (workerCount < MAX_WORKERS && jobs.getSize() > 0) {
+        while (workerCount < MAX_WORKERS && !jobs.isEmpty()) {
             List<Job> taken = takeJobs();
             workerCount++;
             environment.offload(
@@ -64,7 +64,7 @@ final class ProofSigner {
     private List<Job> takeJobs() {
         List<Job> taken = new ArrayList<>();
         int signatureCount = 0;
-        while (jobs.getSize() > 0 && signatureCount < SIGNATURES_PER_TASK) {
+        while (!jobs.isEmpty() && signatureCount < SIGNATURES_PER_TASK) {
             Job job = jobs.removeNext();
             if (environment.getMonotonicMillis() > job.deadlineMillis) {
                 job.onExpired.run();

@@ -6,14 +6,14 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.CallerQueue;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.RoundRobinQueue;
 import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Responder;
 
 /**
- * Runs one kind of query within the {@link QueryBudget}. Connections take turns, and each has a bounded number of queries
+ * Runs one kind of query within the {@link QueryBudget}. Organizations and their connections take turns, and each has a bounded number of queries
  * outstanding. A query that has started continues before a new one starts.
  */
 final class QueryScheduler extends QueryBudget.Source {
@@ -39,7 +39,7 @@ final class QueryScheduler extends QueryBudget.Source {
     private final Environment environment;
     private final QueryBudget budget;
     private final Counter overloadCounter;
-    private final RoundRobinQueue<Long, WaitingQuery> waitingQueries = new RoundRobinQueue<>();
+    private final CallerQueue<WaitingQuery> waitingQueries = new CallerQueue<>();
     private final ArrayDeque<Runnable> continuations = new ArrayDeque<>();
     private final Long2IntOpenHashMap outstandingByConnection = new Long2IntOpenHashMap();
     private final Map<Optional<String>, Integer> outstandingByOrganization = new HashMap<>();
@@ -68,7 +68,7 @@ final class QueryScheduler extends QueryBudget.Source {
         outstandingByOrganization.merge(organization, 1, Integer::sum);
         outstandingByConnection.addTo(connectionId, 1);
         waitingQueries.addItem(
-                connectionId,
+                caller,
                 new WaitingQuery(
                         query,
                         responder,
@@ -90,7 +90,7 @@ final class QueryScheduler extends QueryBudget.Source {
 
     @Override
     boolean hasStep() {
-        return !continuations.isEmpty() || waitingQueries.getSize() > 0;
+        return !continuations.isEmpty() || !waitingQueries.isEmpty();
     }
 
     @Override

@@ -12,6 +12,8 @@ import java.util.PriorityQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
@@ -113,6 +115,26 @@ class QuerySchedulerTest {
             startMillis.clear();
             errors.clear();
         }
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = "operator")
+    void partyWithManyConnectionsGetsOneTurn(String organization) {
+        QueryScheduler scheduler = new QueryScheduler(environment, budget);
+        List<Caller> servedCallers = new ArrayList<>();
+        for (int index = 0; index <= 1_024; index++) {
+            Caller caller = index < 1_024 ? new Caller(organization, organization, 2 + index) : GATEWAY;
+            scheduler.submitQuery(caller, new RecordingResponder(), onFinished -> {
+                servedCallers.add(caller);
+                nowNanos += MILLISECOND;
+                onFinished.run();
+            });
+        }
+
+        runUntil(5_000);
+
+        assertThat(servedCallers.indexOf(GATEWAY)).isEqualTo(1);
     }
 
     private Cancellable addTask(long delayNanos, Runnable action) {
