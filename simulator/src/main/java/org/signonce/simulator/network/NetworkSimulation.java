@@ -218,6 +218,9 @@ public final class NetworkSimulation {
         new FaultInjector(testbed, servers, startTap).start();
         returns.start();
         new RequestFuzzer(testbed).start();
+        testbed.directory.operators().stream()
+                .filter(operator -> testbed.hasOperatorFuzzer && testbed.isDishonest(operator.key()))
+                .forEach(colluder -> new OperatorFuzzer(testbed, colluder).start());
         cheater.start();
         if (bank != null) {
             bank.startTraffic();

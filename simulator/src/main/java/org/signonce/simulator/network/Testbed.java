@@ -72,6 +72,8 @@ public final class Testbed {
     @Nullable
     SupportDesk supportDesk;
 
+    /** Whether each colluder also sends the messages of an {@link OperatorFuzzer}. */
+    boolean hasOperatorFuzzer;
     /** Whether the issuer sets a largest lock before the traffic. */
     public boolean hasLockLimit;
 
