@@ -6,6 +6,7 @@ import static org.signonce.protocol.ExpectedFailure.expectFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +128,25 @@ class FullDiskTest {
         assertThat(ledger.submit(registration, merchant).outcome()).isEqualTo(Outcome.APPLIED);
         AcquirerStatus acquirer = ledger.call(callback -> client.getAcquirer(reversalKey.getPublicKey(), callback));
         assertThat(acquirer.merchantCount()).isEqualTo(6);
+    }
+
+    @Test
+    void keysWithoutMoneyLeaveAsManyAccountsToTheGateways() {
+        var registration = new Operation.RegisterReversalKey(merchant.getPublicKey());
+        Supplier<SignedOperation> signer = () -> ledger.client.signOperation(registration, ledger.keys.createKey());
+        setMerchantLimit(3);
+        Stream.generate(signer).limit(3).forEach(ledger::submit);
+        assertUnavailable(signer.get());
+
+        List<Decision> decisions = ledger.call(callback -> ledger.acquirerClient.submitOperations(
+                Stream.generate(signer).limit(3).toList(), callback));
+
+        assertThat(decisions)
+                .extracting(Decision::outcome)
+                .containsExactly(Outcome.APPLIED, Outcome.APPLIED, Outcome.APPLIED);
+        assertThat(ledger.<Decision>tryCall(callback -> ledger.acquirerClient.submitOperation(signer.get(), callback)))
+                .asString()
+                .contains("registers no more merchants");
     }
 
     @Test

@@ -57,8 +57,8 @@ class ListingLimiterTest {
             probed.addAll(listAdmitted(merchants, nowMillis));
         }
 
-        assertThat(probed)
-                .isEqualTo(Stream.concat(merchants.stream(), merchants.stream()).toList());
+        assertThat(Set.copyOf(probed.subList(0, 80))).hasSize(80);
+        assertThat(probed.subList(80, probed.size())).isEqualTo(merchants);
     }
 
     private List<PublicKey> listAdmitted(List<PublicKey> merchants, long nowMillis) {

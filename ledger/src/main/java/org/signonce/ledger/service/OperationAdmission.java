@@ -22,7 +22,7 @@ import org.signonce.runtime.rpc.Responder;
 
 /**
  * Bounds the disk space and memory that keys without money can take. A new merchant is such a key, so its acquirer can exempt its
- * registration. A refusal is retryable and precedes the log, so none of this is a rule of the replay.
+ * registration, by an approval or by submitting it through a gateway. A refusal is retryable and precedes the log, so none of this is a rule of the replay.
  */
 final class OperationAdmission {
     private static final long BURST_BYTES = 64 << 20;
@@ -96,15 +96,14 @@ final class OperationAdmission {
             return "the ledger registers no more merchants until its operator raises max_merchant_accounts="
                     + maxMerchantAccounts;
         }
-        if (isApproved) {
+        if (isApproved || isFromAcquirer) {
             return null;
         }
         if (view.exceedsMerchantLimit(operations, maxMerchantAccounts)) {
             return "the ledger has reached max_merchant_accounts=" + maxMerchantAccounts
                     + describeRemedy(operations.getFirst());
         }
-        List<SignedOperation> unfunded =
-                isFromAcquirer ? List.of() : partition.getState().listUnfunded(operations);
+        List<SignedOperation> unfunded = partition.getState().listUnfunded(operations);
         // One stored operation puts its whole submission into the log.
         return unfunded.isEmpty() || tryCharge(submissionBytes + (long) RECORD_BYTES * unfunded.size())
                 ? null

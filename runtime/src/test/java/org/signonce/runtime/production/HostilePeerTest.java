@@ -117,7 +117,7 @@ class HostilePeerTest {
     }
 
     @Test
-    void shouldChargeARequestAtItsDecodedSize() {
+    void shouldChargeARequestAtItsDecodedSize() throws InterruptedException {
         fixture.server.runOnLoop(() -> fixture.server
                 .getNetwork()
                 .register(HOLD_EXPANDED, (_, _, responder) -> fixture.heldResponders.add(responder)));
@@ -128,7 +128,7 @@ class HostilePeerTest {
         assertFailure(fixture.call(client, ECHO, new byte[0]), ErrorCode.OVERLOADED, "too many unanswered requests");
 
         while (fixture.server.callOnLoop(fixture.heldResponders::size) < 2) {
-            Thread.yield();
+            Thread.sleep(10);
         }
         fixture.server.runOnLoop(() -> fixture.heldResponders.forEach(responder -> responder.respond(new byte[0])));
         second.join().getOrThrow();
