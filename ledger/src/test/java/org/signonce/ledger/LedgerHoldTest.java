@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.ledger.SimulatedLedger.OwnedLock;
 import org.signonce.protocol.Capture;
 import org.signonce.protocol.MemberSet;
@@ -127,6 +129,39 @@ class LedgerHoldTest {
         ledger.awaitConfirmed(endHeight + 1);
         SpendDetails details = ledger.getSpendDetails(uncaptured.spend());
         assertThat(HoldState.findState(uncaptured.spend(), details)).isEqualTo(HoldState.EXPIRED);
+        assertThat(details.reservedUntilHeight()).isEqualTo(endHeight);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+    void keyChangeInTheBatchOfTheExpiryExtendsAHoldInEveryPartition(int partition, boolean isRevocation) {
+        OwnedLock source = ledger.fundLocks(
+                        List.of(ledger.createOwnerKey(partition)), 5000, SimulatedLedger.DISTANT_HEIGHT)
+                .getFirst();
+        SignedSpend extended = ledger.createHold(source, 0, 900, merchantKey, HOLD_SECONDS);
+        SignedSpend unaffected = ledger.createHold(source, 900, 50, ledger.keys.createKey(), HOLD_SECONDS);
+        ledger.submit(List.of(ledger.certify(extended), ledger.certify(unaffected)));
+        long expiryHeight = ledger.getSpendDetails(extended.spend()).reservedUntilHeight();
+        ledger.awaitConfirmed(expiryHeight - 1);
+        var rotation = new Operation.RotateReversalKey(
+                reversalKey.getPublicKey(), ledger.keys.createKey().getPublicKey());
+
+        long changeHeight = isRevocation
+                ? ledger.apply(new Operation.RevokeReversalKey(), reversalKey)
+                : ledger.apply(rotation, identityKey);
+        ledger.awaitConfirmed(expiryHeight);
+        ledger.restartAll();
+
+        assertThat(changeHeight).isEqualTo(expiryHeight);
+        assertThat(HoldState.findState(extended.spend(), ledger.getSpendDetails(extended.spend())))
+                .isEqualTo(HoldState.OPEN);
+        assertThat(ledger.getSpendDetails(unaffected.spend()).reservedUntilHeight())
+                .isEqualTo(expiryHeight);
+        long endHeight = SimulatedLedger.REVERSAL_WINDOW_BATCHES
+                + (isRevocation ? ledger.apply(rotation, identityKey) : changeHeight);
+        ledger.awaitConfirmed(endHeight + 1);
+        SpendDetails details = ledger.getSpendDetails(extended.spend());
+        assertThat(HoldState.findState(extended.spend(), details)).isEqualTo(HoldState.EXPIRED);
         assertThat(details.reservedUntilHeight()).isEqualTo(endHeight);
     }
 

@@ -3,6 +3,7 @@ package org.signonce.ledger.service;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.signonce.ledger.state.hold.Holds;
 import org.signonce.ledger.store.SnapshotParts;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.PartitionSummary;
@@ -10,6 +11,7 @@ import org.signonce.protocol.api.ledger.SealedBatch;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Backoff;
@@ -32,6 +34,11 @@ final class BatchMethods {
     record Seal(long height, List<PartitionSummary> summaries) {}
 
     record CreditPageRequest(long height, int target, int pageIndex) {}
+
+    record ExtensionQuery(long height, List<PublicKey> payees) {}
+
+    private static final Codec<List<PublicKey>> PAYEES =
+            Codec.of(PublicKey::readFrom).toListCodec("payee count", Holds.EXPIRIES_PER_STEP);
 
     private static final Codec<List<Integer>> COUNTS = new Codec<Integer>(
                     (writer, count) -> writer.writeVarint(count), SnapshotParts::readInt)
@@ -86,6 +93,16 @@ final class BatchMethods {
     /** The same for rules version 6. */
     static final Method<Long, Empty> SCHEDULE_RULES_6 = new Method<>(
             760, "ledger.schedule_rules_6", Access.SAME_ORGANIZATION, LedgerMethods.NUMBER_CODEC, Empty.CODEC);
+
+    /** Partition 0 returns those of the payees whose holds outlast the batch, once it has closed that. Used from rules version 6 on. */
+    static final Method<ExtensionQuery, List<PublicKey>> GET_EXTENDED_PAYEES = new Method<>(
+            720,
+            "ledger.get_extended_payees",
+            Access.SAME_ORGANIZATION,
+            new Codec<>(
+                    (writer, query) -> PAYEES.write(writer.writeVarint(query.height()), query.payees()),
+                    reader -> new ExtensionQuery(reader.readVarint(), PAYEES.read(reader))),
+            PAYEES);
 
     private BatchMethods() {}
 

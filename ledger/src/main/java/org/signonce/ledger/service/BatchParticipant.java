@@ -11,6 +11,7 @@ import org.signonce.ledger.state.command.Rules;
 import org.signonce.ledger.store.HistoryLoader;
 import org.signonce.protocol.api.ledger.PartitionSummary;
 import org.signonce.protocol.codec.Empty;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
@@ -27,6 +28,7 @@ public final class BatchParticipant {
     private final SubmissionService submissions;
     private final DiskSpace diskSpace;
     private final HistoryLoader creditLoader;
+    private final HoldExpiry holdExpiry;
     private final long claimWindowMillis;
     private final Command.SetWindows windows;
 
@@ -35,6 +37,9 @@ public final class BatchParticipant {
 
     private @Nullable Responder<PartitionSummary> finishResponder;
     private int unfinishedSourceCount;
+
+    /** The payees of the due holds for which the last step of the close lacked partition 0's answer. */
+    private List<PublicKey> unknownPayees = List.of();
 
     public BatchParticipant(
             Environment environment,
@@ -50,11 +55,13 @@ public final class BatchParticipant {
         this.diskSpace = diskSpace;
         this.claimWindowMillis = claimWindowMillis;
         creditLoader = partition.createLoader();
+        holdExpiry = new HoldExpiry(environment, partition);
     }
 
     public void register() {
         serve(BatchMethods.CLOSE, this::handleClose);
         serve(BatchMethods.GET_CREDITS, this::handleGetCredits);
+        serve(BatchMethods.GET_EXTENDED_PAYEES, holdExpiry::handleQuery);
         serve(BatchMethods.FINISH, this::handleFinish);
         serve(BatchMethods.SEAL, this::handleSeal);
         serve(BatchMethods.SCHEDULE_RULES_2, (height, responder) -> handleScheduleRules(2, height, responder));
@@ -111,6 +118,9 @@ public final class BatchParticipant {
                 partition.respondWhenCommitted(
                         Objects.requireNonNull(closeResponder), getClosedBatch().getSentPageCounts());
                 closeResponder = null;
+                holdExpiry.finishBatch();
+            } else if (!unknownPayees.isEmpty()) {
+                holdExpiry.fetchExtensions(height, unknownPayees, () -> runReclaimsAndClose(height));
             } else if (hasDueSteps()) {
                 environment.execute(() -> runReclaimsAndClose(height));
             } else {
@@ -122,10 +132,11 @@ public final class BatchParticipant {
 
     /** Returns whether it has closed the batch. */
     private boolean runReclaimsOrClose(long height) {
+        unknownPayees = List.of();
         if (partition.getState().hasDueReclaims()) {
             partition.execute(new Command.RunReclaims());
         } else if (partition.getState().hasDueHolds()) {
-            partition.prefetchAndExecute(new Command.ExpireHolds());
+            unknownPayees = holdExpiry.tryExpireHolds(height);
         }
         if (hasDueSteps() || submissions.hasUnrecordedReturns()) {
             return false;

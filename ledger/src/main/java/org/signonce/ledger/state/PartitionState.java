@@ -3,6 +3,7 @@ package org.signonce.ledger.state;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.ledger.history.DataNotLoaded;
@@ -247,6 +248,19 @@ public final class PartitionState {
         return holds.hasDueHolds();
     }
 
+    /** Returns the payees of the holds that the next {@link Command.ExpireHolds} examines. */
+    public List<PublicKey> readDueHoldPayees() {
+        return holds.readDueSpends().stream()
+                .map(spend -> spend.payee().key())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns whether a hold to {@code payee} that is due in batch {@code height} stays open after it. */
+    public boolean isHoldExtended(PublicKey payee, long height) {
+        return data.acquirers().isReserveExtended(payee, height, height + 1);
+    }
+
     public boolean hasDueReclaims() {
         return data.reclaims().hasDueReclaims();
     }
@@ -423,7 +437,7 @@ public final class PartitionState {
             case Command.RecordReturns(List<Spend> taps) -> getReleasedTaps().recordReturns(taps);
             case Command.UnlistSpends(List<Hash> spendIds) -> spendIds.forEach(data.spends()::unlistSpend);
             case Command.RunReclaims _ -> data.reclaims().runStep();
-            case Command.ExpireHolds _ -> holds.expireHolds();
+            case Command.ExpireHolds(List<PublicKey> extendedPayees) -> holds.expireHolds(Set.copyOf(extendedPayees));
             case Command.CloseBatch close -> closeBatch(close);
             case Command.ApplyCredits page -> applyCredits(page, logPosition);
             case Command.AdvanceLocks advance -> advanceLocks(advance);

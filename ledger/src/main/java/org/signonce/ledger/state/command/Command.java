@@ -54,7 +54,8 @@ public sealed interface Command extends Encodable {
             case RecordReturns.TAG -> new RecordReturns(SnapshotParts.readAll(reader, Spend::readFrom));
             case UnlistSpends.TAG -> new UnlistSpends(SnapshotParts.readAll(reader, Hash::readFrom));
             case CaptureHolds.TAG -> new CaptureHolds(PublicKey.readFrom(reader), Capture.LIST_CODEC.read(reader));
-            case ExpireHolds.TAG -> new ExpireHolds();
+            case ExpireHolds.TAG -> new ExpireHolds(List.of());
+            case ExpireHolds.EXTENDED_TAG -> new ExpireHolds(SnapshotParts.readAll(reader, PublicKey::readFrom));
             case RunReclaims.TAG -> new RunReclaims();
             case CloseBatch.TAG -> new CloseBatch(reader.readVarint(), reader.readVarint());
             case ApplyCredits.TAG -> new ApplyCredits(SnapshotParts.readInt(reader), readPayload(reader));
@@ -264,13 +265,22 @@ public sealed interface Command extends Encodable {
         }
     }
 
-    /** Expires a bounded number of the holds that are due in the open batch, which is about to close. */
-    record ExpireHolds() implements Control {
+    /**
+     * Expires a bounded number of the holds that are due in the open batch, which is about to close.
+     *
+     * @param extendedPayees those whose holds stay open, according to partition 0. Empty before rules version 6
+     */
+    record ExpireHolds(List<PublicKey> extendedPayees) implements Control {
         private static final int TAG = 52;
+        private static final int EXTENDED_TAG = 72;
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(TAG);
+            if (extendedPayees.isEmpty()) {
+                writer.writeByte(TAG);
+            } else {
+                writer.writeByte(EXTENDED_TAG).writeList(extendedPayees);
+            }
         }
     }
 

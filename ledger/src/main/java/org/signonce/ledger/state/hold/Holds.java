@@ -3,6 +3,7 @@ package org.signonce.ledger.state.hold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.state.account.ReturnBalances;
@@ -38,7 +39,7 @@ import org.signonce.protocol.crypto.PublicKey;
  */
 public final class Holds {
     /** Bounds one step of a mass expiry, so that submissions and queries run between the steps. */
-    private static final int EXPIRIES_PER_STEP = 1024;
+    public static final int EXPIRIES_PER_STEP = 1024;
 
     private final NetworkParameters parameters;
     private final HistoryFile history;
@@ -145,13 +146,17 @@ public final class Holds {
         return !table.listDueRows(batch.getHeight(), 1).isEmpty();
     }
 
-    /** Expires some of the holds that are due in the open batch, which is about to close. */
-    public void expireHolds() {
+    /** Expires some of the holds that are due in the open batch, which is about to close. Those of {@code extendedPayees} last at least until the next. */
+    public void expireHolds(Set<PublicKey> extendedPayees) {
         long height = batch.getHeight();
         for (Spend spend : readDueSpends()) {
             // Without a reversal key nobody can capture, so holds last as long as the acquirer's reserves.
             long extendedHeight = acquirers.predictReleaseHeight(spend.payee().key(), height);
-            if (extendedHeight == height) {
+            if (extendedHeight == height
+                    && extendedPayees.contains(spend.payee().key())) {
+                // This partition learns the end of the extension after this batch has closed.
+                table.postponeExpiry(table.findRow(spend.id()), height + 1);
+            } else if (extendedHeight == height) {
                 closeHold(spend, HoldRecord.ofUncaptured(HoldState.EXPIRED, height));
             } else {
                 // An extension that awaits its rotation lasts for at least one more reversal window.
