@@ -7,6 +7,8 @@ A deny list at gateways or guarantors would put a lookup on the payment path, an
 
 ## Decision
 
+From 0.6.0 on, guarantors also [refuse the owner's new spends](lock-restrictions.md), because a release alone had no bound.
+
 Both are [releases](releases.md) that another key orders. The release rule already leaves every coin that may have a certificate, so no accepted payment needs a new argument, and a vote checks nothing new.
 The ledger *recalls* a lock by signing its ID and number, and guarantors take that in place of the owner's signature.
 

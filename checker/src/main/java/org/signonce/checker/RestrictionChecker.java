@@ -119,11 +119,13 @@ final class RestrictionChecker {
             return;
         }
         for (LockEvents.Use use : history.uses) {
-            if (use.spend().lastAcceptedSendTimeMillis > 0
+            // Anyone can collect votes, so a spend can be paid although no gateway has accepted it.
+            if ((use.spend().lastAcceptedSendTimeMillis > 0
+                            || (use.spend().hasSubmission() && use.spend().isPayeeCredited()))
                     && use.spend().firstSendTimeMillis > sealMillis + RECALL_MILLIS) {
                 findings.addViolation(
                         Check.RESTRICTED_OWNER_PAID,
-                        "spend %s was accepted %d ms after the recall of lock %s",
+                        "spend %s was paid, and first sent %d ms after the recall of lock %s",
                         use.spend().spend.id(),
                         use.spend().firstSendTimeMillis - sealMillis,
                         lock.id());

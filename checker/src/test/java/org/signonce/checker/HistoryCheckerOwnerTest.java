@@ -188,12 +188,13 @@ class HistoryCheckerOwnerTest extends HistoryMutation {
     }
 
     @ParameterizedTest
-    @CsvSource({"10000, false", "10001, true"})
-    void reportsAThiefWhoPaysLongAfterTheOrder(long delayMillis, boolean isViolation) throws Exception {
+    @CsvSource({"10000, true, false", "10001, true, true", "10000, false, false", "10001, false, true"})
+    void reportsAThiefWhoPaysLongAfterTheOrder(long delayMillis, boolean isAccepted, boolean isViolation)
+            throws Exception {
         TestSpend spend = history.createSpend(freezeNewLock(), 0, 50);
         history.writer.recordSeal(5, 50_000);
         history.sealUntilOpen(6);
-        history.writer.recordSubmission(spend.bytes(), 50_000 + delayMillis, true);
+        history.writer.recordSubmission(spend.bytes(), 50_000 + delayMillis, isAccepted);
         history.ledger.addEntry(1, SETTLED, FIRST_QUORUM, spend.bytes());
         history.ledger.addEntry(40, history.merchant, 50, 6 + WINDOW_BATCHES);
 

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.state.lock.LockRestrictions;
 import org.signonce.ledger.state.lock.RecalledLocks;
 import org.signonce.protocol.Committee;
@@ -14,6 +16,7 @@ import org.signonce.protocol.api.guarantor.LockRestriction;
 import org.signonce.protocol.api.ledger.OwnerMethods;
 import org.signonce.protocol.api.ledger.RestrictionPage;
 import org.signonce.protocol.api.ledger.SettlementFeedQuery;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 
@@ -25,7 +28,11 @@ final class RestrictionFeed {
     private static final int MAX_SCANNED_OWNERS = 4 * RestrictionPage.FULL_ENTRY_COUNT;
     private static final Duration PRUNE_INTERVAL = Duration.ofSeconds(1);
 
-    private record Listing(LockRestriction restriction, long keyHash) {}
+    /** {@code liveLockId} was recalled at the last visit, and saves a search of the owner's locks while it is live. */
+    private record Listing(
+            LockRestriction restriction,
+            long keyHash,
+            @Nullable Hash liveLockId) {}
 
     private final Environment environment;
     private final Partition partition;
@@ -53,14 +60,17 @@ final class RestrictionFeed {
     /** Requires that the partition has recovered. */
     void start() {
         LockRestrictions restrictions = partition.getState().getRecalledLocks().getLockRestrictions();
-        restrictions.listRestrictions().stream().filter(this::isNeeded).forEach(this::addListing);
-        restrictions.setListener(this::addListing);
+        restrictions.listRestrictions().stream()
+                .map(restriction -> refreshListing(createListing(restriction)))
+                .filter(Objects::nonNull)
+                .forEach(listing -> listingsByCursor.put(endCursor++, listing));
+        restrictions.setListener(restriction -> listingsByCursor.put(endCursor++, createListing(restriction)));
         pruneListings();
     }
 
-    private void addListing(LockRestriction restriction) {
-        long keyHash = PartitionKey.hashKey(partition.getParameters().networkId(), restriction.owner());
-        listingsByCursor.put(endCursor++, new Listing(restriction, keyHash));
+    private Listing createListing(LockRestriction restriction) {
+        return new Listing(
+                restriction, PartitionKey.hashKey(partition.getParameters().networkId(), restriction.owner()), null);
     }
 
     private RestrictionPage readPage(SettlementFeedQuery query) {
@@ -96,16 +106,24 @@ final class RestrictionFeed {
                 .limit(MAX_SCANNED_OWNERS)
                 .toList();
         for (long cursor : cursors) {
-            listingsByCursor.computeIfPresent(cursor, (_, listing) -> isNeeded(listing.restriction) ? listing : null);
+            listingsByCursor.computeIfPresent(cursor, (_, listing) -> refreshListing(listing));
         }
         pruneCursor = cursors.size() < MAX_SCANNED_OWNERS ? 0 : cursors.getLast() + 1;
         environment.schedule(PRUNE_INTERVAL, this::pruneListings);
     }
 
-    private boolean isNeeded(LockRestriction restriction) {
+    /** Returns null if no guarantor needs {@code listing} any more. */
+    private @Nullable Listing refreshListing(Listing listing) {
         RecalledLocks locks = partition.getState().getRecalledLocks();
-        return restriction.equals(locks.getLockRestrictions().findRestriction(restriction.owner()))
-                && (restriction.maxHeight() > partition.getView().getArchive().getSealedHeight()
-                        || locks.hasRecalledLock(restriction.owner()));
+        LockRestriction restriction = listing.restriction;
+        if (!restriction.equals(locks.getLockRestrictions().findRestriction(restriction.owner()))) {
+            return null;
+        }
+        if (restriction.maxHeight() > partition.getView().getArchive().getSealedHeight()
+                || (listing.liveLockId != null && locks.isRecalled(listing.liveLockId))) {
+            return listing;
+        }
+        Hash lockId = locks.findRecalledLock(restriction.owner());
+        return lockId == null ? null : new Listing(restriction, listing.keyHash, lockId);
     }
 }

@@ -1,7 +1,9 @@
 package org.signonce.simulator.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -23,13 +25,18 @@ import org.signonce.gateway.lane.LaneMethods;
 import org.signonce.gateway.replication.HomeMethods;
 import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.protocol.CertificateBundle;
+import org.signonce.protocol.Input;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.LockRecall;
+import org.signonce.protocol.api.guarantor.RecallStep;
+import org.signonce.protocol.api.guarantor.ReleaseRequest;
+import org.signonce.protocol.api.guarantor.StatementAnswer;
 import org.signonce.protocol.api.guarantor.VoteRefusal;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.guarantor.VoteResponse;
@@ -61,9 +68,12 @@ import org.signonce.protocol.api.watchtower.WatchtowerMethods;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.protocol.crypto.Hash;
+import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.Method;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Caller;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.simulator.guarantor.Decorators;
 
@@ -99,6 +109,48 @@ class RuleMutationTest {
         }
 
         assertThat(failures).anyMatch(failure -> failure.contains(rule + ":"));
+    }
+
+    /** The defect states the voted coins that a step passes as released, while their certificates are on their way. */
+    @Test
+    void shouldFindARecallThatDisplacesAcceptedPayments() {
+        Mutant mutant = createDeskMutant(testbed -> {
+            testbed.simulation
+                    .getNetwork()
+                    .delayMessages(
+                            message -> message.isRequest() && message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES),
+                            Duration.ofSeconds(1));
+            testbed.environmentDecorator = (node, environment) -> Decorators.wrapHandler(
+                    environment, GuarantorMethods.REQUEST_STATEMENTS, handler -> (caller, requests, responder) -> {
+                        if (requests.stream().allMatch(RecallStep.class::isInstance)) {
+                            responder.respond(requests.stream()
+                                    .map(step -> denyAllSpends(testbed, node, step))
+                                    .toList());
+                        } else {
+                            handler.handle(caller, requests, responder);
+                        }
+                    });
+        });
+
+        assertThatThrownBy(() -> NetworkSimulation.runScenario(0, _ -> mutant.scenario(), mutant.defect()))
+                .hasMessageContaining("P2: published evidence");
+    }
+
+    private static StatementAnswer denyAllSpends(Testbed testbed, Endpoint node, ReleaseRequest step) {
+        PublicKey operator = testbed.directory
+                .findOperator(node.organization())
+                .orElseThrow()
+                .key();
+        SigningKey key = testbed.operatorKeys.stream()
+                .filter(candidate -> candidate.getPublicKey().equals(operator))
+                .findFirst()
+                .orElseThrow();
+        Input range = step.listRanges().getFirst();
+        return new StatementAnswer.Stated(List.of(Statement.sign(
+                testbed.networkId,
+                range,
+                List.of(new Statement.Entry(range.offset(), range.end(), Statement.RELEASED)),
+                key)));
     }
 
     /** Random scenarios have at most 2k - n colluders, with which all certificates of a claim have the same equivocators. */

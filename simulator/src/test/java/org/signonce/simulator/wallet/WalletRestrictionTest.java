@@ -14,7 +14,11 @@ import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.ledger.EndorsementMethods;
+import org.signonce.protocol.api.ledger.LedgerMethods;
+import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.OwnerMethods;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
@@ -67,6 +71,26 @@ class WalletRestrictionTest {
 
         assertThat(lockIds).hasSize(2);
         device.payAccepted(1_000);
+    }
+
+    @Test
+    void recallLeavesTheCoinsOfAnAcceptedPaymentThatHasNotSettled() {
+        Cancellable withheldCertificates = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_CERTIFICATES)
+                        || message.hasMethod(EndorsementMethods.SUBMIT_CERTIFICATES));
+        Payment payment = device.payAccepted(280);
+        shop.ledger.awaitConfirmed(setFrozen(true));
+        shop.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(shop.ledger.listLocks(device.key.getPublicKey()))
+                .extracting(LockStatus::getUnspentAmount)
+                .containsExactly(280L);
+        withheldCertificates.cancel();
+        shop.runBatches(20);
+        assertThat(shop.ledger.getSpendStatus(payment.spend()).certificate().outcome())
+                .isEqualTo(Outcome.SETTLED);
+        assertThat(shop.getMerchantBalance()).isEqualTo(280);
     }
 
     /** The guarantors refuse it without a spend ID, as they would a new spend, so that proves nothing. */

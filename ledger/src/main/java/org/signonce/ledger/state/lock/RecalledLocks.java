@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.state.account.Restrictions;
 import org.signonce.ledger.state.command.Rules;
 import org.signonce.ledger.store.RowIndex;
@@ -107,8 +108,13 @@ public final class RecalledLocks {
         return prioritiesByLockId.size();
     }
 
-    public boolean hasRecalledLock(PublicKey owner) {
-        return locks.streamRows(owner).anyMatch(row -> prioritiesByLockId.containsKey(locks.getId(row)));
+    /** Returns the ID of any live recalled lock of {@code owner}, or null. */
+    public @Nullable Hash findRecalledLock(PublicKey owner) {
+        return locks.streamRows(owner)
+                .mapToObj(locks::getId)
+                .filter(prioritiesByLockId::containsKey)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Visits the live ones. */

@@ -1,0 +1,14 @@
+# An unfrozen wallet paid from a recalled lock
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** An owner was frozen and unfrozen while the gateways were down. Its wallet showed the money as spendable and paid an offline gate. The recall then released the coins, and the tap was lost. Both SDKs.
+
+**Cause.** A lock stays recalled after an unfreeze, but wallets derived that from the owner's current state.
+
+**Fix.** Each refresh reads the owner's [range of recalled heights](../decisions/lock-restrictions.md), and the wallet stores it. Such a lock counts as pending, and is used for no tap, transfer, sweep or merge.
+The wallet creates no lock until the range's last batch is sealed. A flag in the lock's status was rejected: that encoding is released, and a wallet also gets locks through proofs alone.
+
+**Cost.** One more query in each refresh. The Java checkpoint has version 8, and the TypeScript store a new table. The fault remains for wallets of 0.5.0, and for an unfreeze before rules version 6.
+
+**Tests.** `WalletRestrictionTest`, `wallet-restriction.test.ts`.
