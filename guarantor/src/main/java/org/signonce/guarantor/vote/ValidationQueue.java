@@ -48,6 +48,7 @@ final class ValidationQueue {
 
     private final Environment environment;
     private final GuarantorConfig config;
+    private final int maxRunningBatches;
     private final NetworkParameters parameters;
     private final SpendValidator validator;
     private final ArrivalWindow window;
@@ -57,7 +58,9 @@ final class ValidationQueue {
     private int queuedSpendCount;
     private int runningBatchCount;
 
-    ValidationQueue(Environment environment, GuarantorConfig config, NetworkParameters parameters) {
+    ValidationQueue(
+            Environment environment, GuarantorConfig config, NetworkParameters parameters, int maxRunningBatches) {
+        this.maxRunningBatches = maxRunningBatches;
         this.environment = environment;
         this.config = config;
         this.parameters = parameters;
@@ -89,7 +92,7 @@ final class ValidationQueue {
 
     private void startBatches() {
         while (!clients.isEmpty()
-                && runningBatchCount < config.validationParallelism()
+                && runningBatchCount < maxRunningBatches
                 && (!window.isOpen() || queuedSpendCount >= TARGET_BATCH_SPENDS)) {
             List<Request> requests = new ArrayList<>();
             List<Payment> payments = new ArrayList<>();

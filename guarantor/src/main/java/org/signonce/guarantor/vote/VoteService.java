@@ -57,7 +57,11 @@ public final class VoteService {
     private final ReplicaSet replicas;
     private final SpendFollower follower;
     private final SettlementFollower settlements;
-    private final ValidationQueue validationQueue;
+    private final ValidationQueue gatewayQueue;
+    /** Anyone can send payments that fail their validation, so other callers take neither the gateways' space nor their workers. */
+    private final ValidationQueue publicQueue;
+
+    private final List<String> acquirers;
 
     private final LockAdmission admission;
     private final Counter voteCounter;
@@ -112,7 +116,10 @@ public final class VoteService {
         this.replicas = replicas;
         this.follower = follower;
         this.settlements = settlements;
-        this.validationQueue = new ValidationQueue(environment, config, parameters);
+        this.acquirers = directory.listAcquirers();
+        this.gatewayQueue = new ValidationQueue(environment, config, parameters, config.validationParallelism());
+        this.publicQueue = new ValidationQueue(
+                environment, config, parameters, acquirers.isEmpty() ? config.validationParallelism() : 1);
 
         this.admission = new LockAdmission(directory, operatorKey.getPublicKey(), store);
         Metrics metrics = environment.getMetrics();
@@ -135,7 +142,7 @@ public final class VoteService {
 
     /** Returns whether a full batch of spends awaits validation. */
     public boolean hasBacklog() {
-        return validationQueue.hasBacklog();
+        return gatewayQueue.hasBacklog() || (acquirers.isEmpty() && publicQueue.hasBacklog());
     }
 
     public boolean isIdle() {
@@ -194,7 +201,7 @@ public final class VoteService {
             }
         }
         int[] indexes = pending.getCandidateIndexes();
-        validationQueue.submit(caller.connectionId(), candidates, markRequest, result -> {
+        selectQueue(caller).submit(caller.connectionId(), candidates, markRequest, result -> {
             switch (result) {
                 case ValidationQueue.Overloaded _ -> refuseCandidates(pending, RefusalCode.OVERLOADED);
                 case ValidationQueue.InvalidProof _ -> {
@@ -210,6 +217,13 @@ public final class VoteService {
                 }
             }
         });
+    }
+
+    /** In a network without gateways, any receiver with a certificate counts as one. */
+    private ValidationQueue selectQueue(Caller caller) {
+        return !caller.isAnonymous() && (acquirers.isEmpty() || acquirers.contains(caller.organization()))
+                ? gatewayQueue
+                : publicQueue;
     }
 
     private @Nullable ShardPrimary findFirstPrimary(List<Payment> payments) {

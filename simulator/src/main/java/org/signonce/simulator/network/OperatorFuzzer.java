@@ -22,6 +22,7 @@ import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.EncodedRequest;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.Message;
+import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.simulator.common.ByteMutator;
 
 /**
@@ -40,10 +41,9 @@ final class OperatorFuzzer {
 
     OperatorFuzzer(Testbed testbed, NetworkDirectory.Operator colluder) {
         this.testbed = testbed;
-        server = Objects.requireNonNull(testbed.simulation
-                .getMachines()
-                .get(colluder.seedEndpoints().getFirst())
-                .getEnvironment());
+        SimulatedMachine machine = Objects.requireNonNull(
+                testbed.simulation.getMachines().get(colluder.seedEndpoints().getFirst()));
+        server = Objects.requireNonNull(machine.getEnvironment());
         caller = testbed.simulation
                 .addMachine(new Endpoint(colluder.organization(), RequestFuzzer.HOST, 1))
                 .boot();

@@ -26,6 +26,7 @@ import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.DelayRange;
 
 /** The behavior of a healthy shard, as a client sees it. */
@@ -218,6 +219,28 @@ class VotingTest extends OperatorFixture {
         assertVoted(payment);
 
         assertThat(greedyOutcomes).contains(new VoteOutcome.Refused(0, RefusalCode.OVERLOADED, null));
+    }
+
+    @Test
+    void floodOfAnonymousConnectionsDelaysNoGateway() {
+        operator.getMachine("n0").setOffloadLatency(DelayRange.ofMillis(50, 50));
+        var gateway = new GuarantorClient(
+                simulation.addMachine(new Endpoint("acquirer", "gateway", 7000)).boot(), operator.getDirectory());
+        List<VoteOutcome> outcomes = new ArrayList<>();
+        gateway.requestVotes(operator.getOperatorKey(), List.of(payment), TIMEOUT, outcomes::addAll);
+        simulation.runUntil(() -> !outcomes.isEmpty(), TIMEOUT);
+        List<Payment> repeated = Collections.nCopies(64, payments.createPayment(payments.createLock(), 0, 1));
+        for (int index = 0; index < 300; index++) {
+            new GuarantorClient(simulation.addClientMachine("flooder-" + index).boot(), operator.getDirectory())
+                    .requestVotes(operator.getOperatorKey(), repeated, TIMEOUT, _ -> {});
+        }
+        simulation.runFor(Duration.ofMillis(20));
+
+        gateway.requestVotes(
+                operator.getOperatorKey(), List.of(payments.createPayment(lock, 100, 1)), TIMEOUT, outcomes::addAll);
+        simulation.runFor(Duration.ofMillis(300));
+
+        assertThat(outcomes).hasSize(2).hasOnlyElementsOfType(VoteOutcome.Voted.class);
     }
 
     @Test
