@@ -16,3 +16,12 @@ Storing whole IDs was rejected: the records of earlier releases and the ledger's
 **Cost.** Two more index lookups at the ledger for each closed lock. A slot has 8 more bytes. A lock still takes at most 80, because the slot index is now half to three quarters full instead of at most half; its entries carry hash bits, so the longer probes stay inside it.
 
 **Tests.** `LockTableTest`, and `RecordTableTest.proofOfOneLockDoesNotCountForAnotherWithTheSameIdPrefix` and `closureKeepsARecordThatIsNotOldAtItsTime`.
+
+## Still open
+
+`RecordTableTest.lateClosureKeepsTheRecordOfAnotherLockWithTheSameKey` is the expected failure. Two fixes without a new format were examined on paper:
+
+- Bound a closure's age at each step: in the ledger's feed, at the primary and at each member. The last step compares the clocks of two machines, so a skew would stop all closures, or let a late one pass.
+- Let the ledger refuse a lock whose 128 bits equal those of a closed one. That reads the history index for every new lock.
+
+What remains is to store the third word of the ID with each record, and to name it in a closure.

@@ -38,8 +38,7 @@ public final class AccessCommand {
     @Command(name = "set-mode", description = "Make the network private or public, as the issuer.")
     void setMode(
             @Mixin RegistryOptions options,
-            @Parameters(paramLabel = "MODE", description = "private, or public for wallets before version 0.3.0.")
-                    Mode mode)
+            @Parameters(paramLabel = "MODE", description = "private or public.") Mode mode)
             throws IOException {
         changePolicy(
                 options,

@@ -4,7 +4,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.cert.X509Certificate;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.signonce.cli.common.ClusterOption;
@@ -33,12 +38,16 @@ public final class ConsoleCommand implements Callable<Integer> {
     int port;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
         var address = new InetSocketAddress(resolveHost(), port);
-        if (!address.getAddress().isLoopbackAddress()) {
-            output.printProgress("Warning: on --host %s the token and the data travel without TLS.".formatted(host));
-        }
         try (var server = new ConsoleServer(Deployment.load(cluster.getDirectory()), address)) {
+            Optional<X509Certificate> certificate = server.findCertificate();
+            if (certificate.isPresent()) {
+                byte[] digest = MessageDigest.getInstance("SHA-256")
+                        .digest(certificate.get().getEncoded());
+                output.printProgress("Accept the console's certificate only if its SHA-256 fingerprint is "
+                        + HexFormat.of().formatHex(digest));
+            }
             output.printResult(Map.of("console_url", server.getUrl()), "Console: " + server.getUrl());
             new CountDownLatch(1).await();
         }

@@ -5,20 +5,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.protocol.api.gateway.SpendText;
@@ -28,11 +36,14 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.config.Json;
 import org.signonce.runtime.rpc.CallFailedException;
+import org.signonce.runtime.tls.CertificateAuthority;
+import org.signonce.runtime.tls.TlsIdentity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves the read-only web console. The page and its scripts are public; all data needs the bearer token. The server
+ * Serves the read-only web console. The page and its scripts are public; all data needs the bearer token. Beyond loopback, it serves TLS with a
+ * certificate that it generates at each start. The server
  * also watches the cluster while no page is open, to record its incidents.
  */
 public final class ConsoleServer implements AutoCloseable {
@@ -66,6 +77,7 @@ public final class ConsoleServer implements AutoCloseable {
 
     private final String token;
     private final HttpServer server;
+    private final @Nullable TlsIdentity identity;
     private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
     private final ScheduledExecutorService watchTimer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("console-watch").daemon().factory());
@@ -84,7 +96,10 @@ public final class ConsoleServer implements AutoCloseable {
         new SecureRandom().nextBytes(secret);
         token = HexFormat.of().formatHex(secret);
         networkId = deployment.readNetworkDirectory().parameters().networkId();
-        server = HttpServer.create(address, 0);
+        identity = address.getAddress().isLoopbackAddress()
+                ? null
+                : CertificateAuthority.generate("console").issue("console", getUrlHost(address.getAddress()));
+        server = identity == null ? HttpServer.create(address, 0) : createTlsServer(address, identity);
         monitor = new ClusterMonitor(deployment);
         server.setExecutor(requestThreads);
         server.createContext("/", this::handleRequest);
@@ -95,11 +110,31 @@ public final class ConsoleServer implements AutoCloseable {
     /** Returns the page's address. The token is in the fragment, which a browser never sends. */
     public String getUrl() {
         InetSocketAddress address = server.getAddress();
-        String host = address.getAddress().isAnyLocalAddress()
-                ? NodeLayout.LOOPBACK_HOST
-                : address.getAddress().getHostAddress();
-        return "http://%s:%d/#token=%s"
-                .formatted(host.contains(":") ? "[" + host + "]" : host, address.getPort(), token);
+        String host = getUrlHost(address.getAddress());
+        return "%s://%s:%d/#token=%s"
+                .formatted(
+                        identity == null ? "http" : "https",
+                        host.contains(":") ? "[" + host + "]" : host,
+                        address.getPort(),
+                        token);
+    }
+
+    /** Returns empty on loopback. */
+    public Optional<X509Certificate> findCertificate() {
+        return Optional.ofNullable(identity).map(TlsIdentity::certificate);
+    }
+
+    private static String getUrlHost(InetAddress address) {
+        return address.isAnyLocalAddress() ? NodeLayout.LOOPBACK_HOST : address.getHostAddress();
+    }
+
+    private static HttpsServer createTlsServer(InetSocketAddress address, TlsIdentity identity) throws IOException {
+        var context = (JdkSslContext) SslContextBuilder.forServer(identity.privateKey(), identity.certificate())
+                .sslProvider(SslProvider.JDK)
+                .build();
+        HttpsServer server = HttpsServer.create(address, 0);
+        server.setHttpsConfigurator(new HttpsConfigurator(context.context()));
+        return server;
     }
 
     @Override

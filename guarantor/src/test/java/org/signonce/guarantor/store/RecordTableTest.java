@@ -1,6 +1,7 @@
 package org.signonce.guarantor.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -135,6 +136,21 @@ class RecordTableTest {
 
         assertThat(source.isClosed(7)).isTrue();
         assertThat(source.findConflictingLock(range, Hash.createRandom(random))).isNotNull();
+    }
+
+    /** As above, but the closure gets its time 100 s after the ledger's answer. */
+    @Test
+    void lateClosureKeepsTheRecordOfAnotherLockWithTheSameKey() {
+        var range = new SpendRecord.Range(keys.getFirst(), 1, 0, 10);
+        source.addSpend(new SpendRecord(Hash.createRandom(random), List.of(range)), 1_000);
+
+        source.applySettlements(
+                new LogEntry.Settlements(1_100, List.of(new LockSettlement.Closed(range.lock(), 1, List.of(7L)))));
+
+        var conflict = source.findConflictingLock(range, Hash.createRandom(random));
+        expectFailure(
+                "a late closure deletes the records of a lock with the same 128-bit key",
+                () -> assertThat(conflict).isNotNull());
     }
 
     @Test

@@ -97,14 +97,36 @@ class AccessReplicasTest {
         List.of(primary, mirror, guarantor).forEach(machine -> startNode(machine.boot()));
         simulation.runFor(TIMEOUT);
         assertThat(List.of(readAnonymously(primary), readAnonymously(guarantor)))
+                .as("disks without a policy")
+                .containsOnly("UNAUTHENTICATED");
+        var publicPolicy = new AccessPolicy(2, false, List.of(), List.of());
+        callAsIssuer(primary, AccessMethods.SET_ACCESS_POLICY, publicPolicy).getOrThrow();
+        simulation.runFor(TIMEOUT);
+        assertThat(List.of(readAnonymously(primary), readAnonymously(guarantor)))
                 .containsOnly("served");
+    }
+
+    /** A node that joined an upgraded network before 0.6.0 has stored such a policy. */
+    @Test
+    void publicModeThatNobodyChoseTurnsPrivate() {
+        mirror.losePower();
+        for (SimulatedMachine machine : List.of(primary, mirror)) {
+            SimulatedEnvironment environment = reboot(machine, new SimulatedDisk());
+            environment
+                    .getStorage()
+                    .writeSnapshotBlocking("access-policy", new AccessPolicy(1, false, List.of(), List.of()).encode());
+            startNode(environment);
+        }
+        simulation.runFor(TIMEOUT);
+
+        assertThat(readAnonymously(primary)).isEqualTo("UNAUTHENTICATED");
     }
 
     @Test
     void nodesOnOldDisksServeNothingThatTheNewestPolicyForbids() {
         SimulatedDisk primaryBackup = primary.getDisk().copyDurable();
         SimulatedDisk guarantorBackup = guarantor.getDisk().copyDurable();
-        var privatePolicy = new AccessPolicy(2, true, List.of(), List.of());
+        var privatePolicy = new AccessPolicy(3, true, List.of(), List.of());
         callAsIssuer(primary, AccessMethods.SET_ACCESS_POLICY, privatePolicy).getOrThrow();
         callAsIssuer(mirror, AccessMethods.SET_ACCESS_POLICY, privatePolicy).getOrThrow();
 
@@ -115,7 +137,7 @@ class AccessReplicasTest {
 
         assertThat(readAnonymously(primary)).isEqualTo("UNAVAILABLE");
         assertThat(readAnonymously(guarantor)).isEqualTo("UNAUTHENTICATED");
-        var secondValue = new AccessPolicy(2, false, List.of(issuer), List.of());
+        var secondValue = new AccessPolicy(3, false, List.of(issuer), List.of());
         assertThat(describeResult(callAsIssuer(primary, AccessMethods.SET_ACCESS_POLICY, secondValue)))
                 .isEqualTo("UNAVAILABLE");
         startNode(mirror.boot());
@@ -141,8 +163,8 @@ class AccessReplicasTest {
 
     @Test
     void refusesAChangeWhoseWriterHasNotReadTheLastOne() {
-        long firstSerial = Serials.computeNextSerial(1, 1_000);
-        long secondSerial = Serials.computeNextSerial(1, 2_000);
+        long firstSerial = Serials.computeNextSerial(2, 1_000);
+        long secondSerial = Serials.computeNextSerial(2, 2_000);
         callAsIssuer(
                         primary,
                         AccessMethods.SET_ACCESS_POLICY,
@@ -191,7 +213,7 @@ class AccessReplicasTest {
 
     @Test
     void copiesADamagedPolicyFromThePeer() throws IOException {
-        var policy = new AccessPolicy(2, true, List.of(issuer), List.of());
+        var policy = new AccessPolicy(3, true, List.of(issuer), List.of());
         callAsIssuer(primary, AccessMethods.SET_ACCESS_POLICY, policy).getOrThrow();
         callAsIssuer(mirror, AccessMethods.SET_ACCESS_POLICY, policy).getOrThrow();
         SimulatedDisk disk = primary.getDisk().copyDurable();

@@ -27,7 +27,7 @@ public final class AccessPolicyReplica implements AccessState {
     /** A node with a new disk is private until any ledger node has told it the policy. */
     private static final long JOINING_SERIAL = 0;
 
-    /** A data directory without a policy is from a release in which every network was public. */
+    /** A data directory without a policy is from a release in which every network was public. Nobody has chosen that mode. */
     private static final long UPGRADED_SERIAL = 1;
 
     private static final long GENESIS_SERIAL = 2;
@@ -48,6 +48,7 @@ public final class AccessPolicyReplica implements AccessState {
                 .readSnapshot(
                         SNAPSHOT_NAME, createPolicy(directory, JOINING_SERIAL).encode())
                 .map(bytes -> AccessPolicy.CODEC.decode(directory.parameters().networkId(), bytes))
+                .map(this::applyDefaultMode)
                 .orElseGet(() -> createPolicy(directory, UPGRADED_SERIAL));
     }
 
@@ -68,7 +69,11 @@ public final class AccessPolicyReplica implements AccessState {
                 .filter(organization -> watchtowerNames.contains(organization.name()))
                 .map(organization -> new AccessPolicy.Watchtower(organization.name(), organization.caCertificate()))
                 .toList();
-        return new AccessPolicy(serial, serial != UPGRADED_SERIAL, List.of(), watchtowers);
+        return new AccessPolicy(serial, /* isPrivate= */ true, List.of(), watchtowers);
+    }
+
+    private AccessPolicy applyDefaultMode(AccessPolicy stored) {
+        return stored.serial() == UPGRADED_SERIAL ? createPolicy(directory, UPGRADED_SERIAL) : stored;
     }
 
     public static AccessPolicyReplica start(Environment environment, NetworkDirectory directory, Endpoint self) {
@@ -126,7 +131,7 @@ public final class AccessPolicyReplica implements AccessState {
                 .getNetwork()
                 .call(ledgerNode, AccessMethods.GET_ACCESS_POLICY, Empty.INSTANCE, LedgerPolling.INTERVAL, result -> {
                     if (result instanceof CallResult.Success<AccessPolicy>(AccessPolicy fetched)) {
-                        mergePolicy(fetched);
+                        mergePolicy(applyDefaultMode(fetched));
                     }
                     callback.accept(result instanceof CallResult.Success<?>);
                 });
