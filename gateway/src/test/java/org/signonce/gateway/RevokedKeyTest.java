@@ -80,6 +80,28 @@ class RevokedKeyTest {
         assertThat(fixture.gateways[0].getStatus()).containsEntry("revoked_operators", List.of(getOperatorKey(0)));
     }
 
+    /** No gateway polls between the receipt and the crash. The other partition answers, or only an operator does. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void crashOfPartitionZeroAfterTheReceiptHidesNoRevocation(boolean isPaused, boolean isWholeLedger) {
+        startNetwork(1, 5, 7, 30_000);
+        if (isWholeLedger) {
+            fixture.guarantors.get(3).startRelay(fixture.directory);
+        }
+        Runnable repair = injectFault(Fault.ALL_PAUSED);
+
+        revokeKey(0);
+        fixture.ledgerMachines
+                .subList(0, isWholeLedger ? 2 : 1)
+                .forEach(isPaused ? SimulatedMachine::pause : SimulatedMachine::losePower);
+        repair.run();
+        fixture.simulation.runFor(DEADLINE);
+
+        assertThat(fixture.gateways)
+                .allSatisfy(gateway ->
+                        assertThat(gateway.getStatus()).containsEntry("revoked_operators", List.of(getOperatorKey(0))));
+    }
+
     @Test
     void addressesOfOneOperatorDoNotHideARevocation() {
         startNetwork(5, 5, 7, 30_000);

@@ -27,6 +27,7 @@ import org.signonce.ledger.service.PartitionFacts;
 import org.signonce.ledger.service.QueryService;
 import org.signonce.ledger.service.RecallService;
 import org.signonce.ledger.service.ReturnService;
+import org.signonce.ledger.service.RevokedKeyService;
 import org.signonce.ledger.service.SettlementFeedService;
 import org.signonce.ledger.service.SpendFeedService;
 import org.signonce.ledger.service.SubmissionQueue;
@@ -130,12 +131,13 @@ public final class LedgerNode implements Node {
                         config.archiveDirectory(),
                         config.archiveFileBytes(),
                         config.localHistoryBytes()));
-        new LedgerRelay(environment, routing.directory()).registerMethods();
+        var relay = new LedgerRelay(environment, routing.directory());
+        relay.registerMethods();
         replica = new HistoryReplica(environment, store);
         diskSpace = new DiskSpace(environment, SnapshotHead.SNAPSHOT_NAME);
         diskSpace.refreshPeriodically();
         if (isPrimary) {
-            startPrimary(store, replica, diskSpace);
+            startPrimary(store, replica, diskSpace, relay);
         } else {
             var mirror = new LogMirror(environment, store, diskSpace, replica::markIncomplete);
             follower = new SnapshotFollower(environment, store, replica, mirror);
@@ -145,7 +147,7 @@ public final class LedgerNode implements Node {
         }
     }
 
-    private void startPrimary(StreamStore streams, HistoryReplica history, DiskSpace space) {
+    private void startPrimary(StreamStore streams, HistoryReplica history, DiskSpace space, LedgerRelay relay) {
         long hashSeed = environment.getRandom().nextLong();
         Partition started = new Partition(
                 environment,
@@ -165,6 +167,7 @@ public final class LedgerNode implements Node {
         submissionService.register();
         QueryService queries = new QueryService(environment, started, submissions);
         queries.register();
+        new RevokedKeyService(environment, started, relay).register();
         new SpendFeedService(environment, started).register();
         new ConflictService(environment, started).register();
         ReturnService returns = new ReturnService(environment, started);

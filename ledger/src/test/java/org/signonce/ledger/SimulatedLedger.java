@@ -488,7 +488,6 @@ final class SimulatedLedger {
         return call(callback -> client.getPolicy(partition, callback));
     }
 
-    /** Returns the movements of an account, newest first. */
     /** Returns the first page of restrictions that a member of the committee gets. */
     List<LockRestriction> readRestrictions(int partition) {
         var query = new SettlementFeedQuery(keys.committee.operators().getFirst(), KeyRange.ALL, 0);
@@ -503,6 +502,7 @@ final class SimulatedLedger {
         return page.entries().stream().map(RestrictionPage.Entry::restriction).toList();
     }
 
+    /** Returns the movements of an account, newest first. */
     List<AccountMovement> getMovements(SigningKey key) {
         var start = MovementReader.Position.createEndOfBatch(Integer.MAX_VALUE);
         return readAllMovements(new MovementReader(client, key.getPublicKey(), start, 0, 16)).stream()

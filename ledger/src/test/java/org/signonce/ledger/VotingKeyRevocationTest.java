@@ -2,6 +2,7 @@ package org.signonce.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorIdentity;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Registry;
+import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.RevocationMethods;
 import org.signonce.protocol.api.ledger.RevokedKeys;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -27,6 +29,7 @@ import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallResult;
 
 class VotingKeyRevocationTest {
     private final SimulatedLedger ledger = new SimulatedLedger();
@@ -37,6 +40,23 @@ class VotingKeyRevocationTest {
     private long revokeKey(PublicKey operator) {
         ledger.apply(new Operation.RegisterOperatorIdentity(operator, identityKey.getPublicKey()), issuer);
         return ledger.apply(new Operation.RevokeVotingKey(operator), identityKey);
+    }
+
+    @Test
+    void receiptWaitsUntilAnotherLedgerNodeHoldsTheList() {
+        ledger.apply(new Operation.RegisterOperatorIdentity(operators.getFirst(), identityKey.getPublicKey()), issuer);
+        var revocation = ledger.client.signOperation(new Operation.RevokeVotingKey(operators.getFirst()), identityKey);
+        var fault = ledger.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(RelayMethods.PUT_REVOKED_KEYS));
+        List<CallResult<List<Decision>>> results = new ArrayList<>();
+
+        ledger.client.submitOperations(List.of(revocation), results::add);
+        ledger.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(results).noneMatch(CallResult.Success.class::isInstance);
+
+        fault.cancel();
+        assertThat(ledger.submit(revocation).outcome()).isEqualTo(Outcome.APPLIED);
     }
 
     @Test

@@ -174,7 +174,6 @@ public final class QueryService {
                 RevocationMethods.GET_OPERATOR_IDENTITIES,
                 _ -> new CallResult.Success<>(
                         partition.getView().getRegistry().getIdentities().listIdentities()));
-        new RevokedKeyService(environment, partition).register();
         serveAsync(LedgerMethods.GET_MOVEMENTS, this::getMovements);
         serveAsync(LedgerMethods.FIND_PAYMENTS, payments::findPayments);
         serveAsync(LedgerMethods.FIND_MORE_PAYMENTS, payments::findMorePayments);

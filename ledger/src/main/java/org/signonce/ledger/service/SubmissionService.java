@@ -87,6 +87,7 @@ public final class SubmissionService {
     private final OperationService operationService;
     private final ReturnRecorder returnRecorder;
     private final ReversalKeyAnnouncer keyAnnouncer;
+    private final RevocationAnnouncer revocationAnnouncer;
     private final Set<String> acquirers = new HashSet<>();
     private final NetworkId networkId;
     private final Map<Outcome, Counter> decisionCounters = new EnumMap<>(Outcome.class);
@@ -122,6 +123,7 @@ public final class SubmissionService {
         lateRefunds = new LateRefunds(environment, partition);
         operationService = new OperationService(partition);
         returnRecorder = new ReturnRecorder(partition);
+        revocationAnnouncer = new RevocationAnnouncer(environment, partition);
         keyAnnouncer = new ReversalKeyAnnouncer(environment, partition);
         partition
                 .getSetup()
@@ -398,15 +400,21 @@ public final class SubmissionService {
                 }
             }
         };
-        Consumer<CallResult<List<Decision>>> finish = verified.command()
-                        instanceof Command.RunOperations(List<SignedOperation> operations)
-                ? CallResult.forwardFailure(
-                        callback,
-                        decisions -> lateRefunds.completeRefunds(
-                                operations,
-                                decisions,
-                                completed -> keyAnnouncer.announceKeys(operations, () -> callback.accept(completed))))
-                : callback;
+        Consumer<CallResult<List<Decision>>> finish =
+                verified.command() instanceof Command.RunOperations(List<SignedOperation> operations)
+                        ? CallResult.forwardFailure(
+                                callback,
+                                decisions -> lateRefunds.completeRefunds(
+                                        operations,
+                                        decisions,
+                                        completed -> keyAnnouncer.announceKeys(
+                                                operations,
+                                                () -> CallResult.<List<Decision>, List<Decision>>forwardFailure(
+                                                                callback,
+                                                                finals -> revocationAnnouncer.announceRevocations(
+                                                                        operations, finals, callback))
+                                                        .accept(completed))))
+                        : callback;
         return new Action(
                 verified.command(),
                 (readSet, onApplied) -> execute(submission, verified.command(), readSet, result -> {

@@ -228,6 +228,7 @@ public final class AccessTable {
                     define(AccessMethods.SET_ACCESS_POLICY, Kind.PRIVILEGED, ISSUER),
                     define(RelayMethods.SUBMIT_CERTIFICATES, Kind.PRIVILEGED, ACQUIRER),
                     define(RelayMethods.SUBMIT_ENDORSED_CERTIFICATES, Kind.PRIVILEGED, ACQUIRER),
+                    define(RelayMethods.PUT_REVOKED_KEYS, Kind.PRIVILEGED, AUDITOR),
                     define(RelayMethods.GET_REVOKED_KEYS, Kind.PRIVILEGED, ACQUIRER),
                     define(RelayMethods.GET_TIME, Kind.PRIVILEGED, ACQUIRER),
                     define(GatewayMethods.SUBMIT_PAYMENTS, Kind.TERMINAL, API_KEY),

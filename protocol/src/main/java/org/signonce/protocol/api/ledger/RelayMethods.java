@@ -27,6 +27,10 @@ public final class RelayMethods {
     public static final Method<Request<Empty>, RevokedKeys> GET_REVOKED_KEYS =
             define(620, "relay.get_revoked_keys", RevocationMethods.GET_REVOKED_KEYS);
 
+    /** Gives a relay the list with which it answers {@link #GET_REVOKED_KEYS} while the partition is silent. */
+    public static final Method<RevokedKeys, Empty> PUT_REVOKED_KEYS =
+            new Method<>(691, "relay.put_revoked_keys", Access.PUBLIC, Codec.of(RevokedKeys::readFrom), Empty.CODEC);
+
     /** {@code body} is the request for the primary of {@code partition}. */
     public record Request<Q>(int partition, Q body) {}
 
