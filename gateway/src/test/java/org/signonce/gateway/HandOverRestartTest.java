@@ -114,6 +114,69 @@ class HandOverRestartTest {
         assertThat(stopGateway(0)).isBetween(Duration.ofSeconds(5), Duration.ofSeconds(6));
     }
 
+    @Test
+    void thirdGatewayReleasesTwoThatAreBoundToEachOtherAndLoseTheirLink() {
+        fixture.gatewayMachines.get(2).pause();
+        fixture.runBatches(4);
+        blockCalls(0, 1);
+        blockCalls(1, 0);
+        fixture.gatewayMachines.get(2).resume();
+        fixture.runBatches(4);
+
+        assertGroupDecides();
+    }
+
+    @Test
+    void holderReleasesAGatewayThatCannotCallIt() {
+        blockCalls(0, 2);
+        fixture.gatewayMachines.get(1).pause();
+        fixture.runBatches(4);
+        fixture.gatewayMachines.get(1).resume();
+        fixture.runBatches(4);
+        fixture.gatewayMachines.get(2).kill();
+        fixture.runBatches(2);
+
+        assertGroupDecides();
+    }
+
+    @Test
+    void twoGatewaysRestartWhileTheThirdAcceptsNoCalls() {
+        blockCalls(0, 2);
+        blockCalls(1, 2);
+        fixture.runBatches(4);
+
+        for (int index : List.of(0, 1, 0)) {
+            stopGateway(index);
+            restartUntilReady(index);
+        }
+
+        assertGroupDecides();
+    }
+
+    @Test
+    void twoGatewaysRestartWhileTheThirdCannotRecover() {
+        blockCalls(1, 2);
+        blockCalls(2, 1);
+        fixture.restartGateway(2, false);
+        fixture.runBatches(5);
+
+        for (int index : List.of(0, 1, 0)) {
+            stopGateway(index);
+            restartUntilReady(index);
+        }
+
+        assertGroupDecides();
+    }
+
+    /** Leaves the calls in the other direction, and their responses, intact. */
+    private void blockCalls(int caller, int server) {
+        fixture.simulation
+                .getNetwork()
+                .dropMessages(message -> message.isRequest()
+                        && message.source().equals(fixture.getGateway(caller))
+                        && message.destination().equals(fixture.getGateway(server)));
+    }
+
     /** Returns the simulated duration of the graceful stop. */
     private Duration stopGateway(int index) {
         long startNanos = fixture.simulation.getNowNanos();

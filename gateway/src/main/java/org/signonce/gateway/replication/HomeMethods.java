@@ -197,7 +197,7 @@ public final class HomeMethods {
         }
     }
 
-    private static int readMember(ByteReader reader) {
+    static int readMember(ByteReader reader) {
         return reader.readBoundedInt("member index", GroupMembership.MAX_MEMBERS - 1);
     }
 }

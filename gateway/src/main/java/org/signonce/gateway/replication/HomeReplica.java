@@ -31,7 +31,8 @@ import org.signonce.runtime.rpc.Endpoint;
  *
  * <b>Hand-over.</b> When two members both miss the third, each binds itself to the other, its <em>holder</em>: it sends its table, and
  * promises to decide only with the holder. The holder's table then has all decisions of the bound member, which can therefore restart without
- * the third, and stays bound. When the third returns, the holder first forgets the promise, and then the member unbinds itself.
+ * the third, and stays bound. When the third returns, the holder first forgets the promise, and then the member unbinds itself. If the member
+ * cannot call its holder, {@link PromiseRelay} carries both steps.
  */
 final class HomeReplica {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -41,6 +42,9 @@ final class HomeReplica {
 
     /** Applies instead once a call to the peer has failed. */
     private static final long SILENCE_AFTER_FAILURE_MILLIS = 250;
+
+    /** A peer that answers is missing too once it has been recovering for this long. */
+    private static final long MAX_RECOVERY_MILLIS = 1_000;
 
     private enum State {
         COPYING,
@@ -53,11 +57,12 @@ final class HomeReplica {
     private final PaymentIdStore store;
     private final PeerTransport transport;
     private final List<Peer> peers;
+    private final PromiseRelay relay;
     private AttachedTable attachedTable = (_, _, callback) -> callback.accept(true);
     private State state = State.COPYING;
     private int holder = NO_HOLDER;
 
-    /** Grows with each promise, so that the cancellation of an earlier one has no effect. */
+    /** Grows with each promise, so that the cancellation of an earlier one has no effect. Each process starts at a random number. */
     private long bindingNumber;
 
     private boolean isStopping;
@@ -76,7 +81,15 @@ final class HomeReplica {
         /** Grows with each event that cancels a promise of the peer that is in flight. */
         long cancellationCount;
 
+        /** The {@link HomeReplica#bindingNumber} of the peer's last relayed cancellation that this process has applied. */
+        long cancelledBindingNumber = PromiseRelay.NO_BINDING;
+
         long missingFromMillis = Long.MIN_VALUE;
+        long lastRequestMillis = Long.MIN_VALUE;
+
+        /** When the first of the replies arrived that have since shown the peer as recovering. */
+        long recoveringSinceMillis = Long.MAX_VALUE;
+
         boolean hasCallFailed;
 
         /** Whether {@code hasCallFailed} and {@code lastReply} are from a call that began before {@link HomeReplica#prepareStop}. */
@@ -93,13 +106,27 @@ final class HomeReplica {
             missingFromMillis = getRunningMillis() + SILENCE_AFTER_FAILURE_MILLIS;
         }
 
+        /** Returns whether this member has long been unable to decide with the peer by its own calls. */
         boolean isMissing() {
+            return isUnreachable() || recoveringSinceMillis < getRunningMillis() - MAX_RECOVERY_MILLIS;
+        }
+
+        boolean hasRecovered() {
+            return recoveringSinceMillis == Long.MAX_VALUE;
+        }
+
+        /** Returns whether a call in either direction has recently arrived. */
+        boolean isConnected() {
+            return !isUnreachable() || lastRequestMillis > getRunningMillis() - SILENCE_AFTER_FAILURE_MILLIS;
+        }
+
+        boolean isUnreachable() {
             long extraMillis = hasCallFailed ? 0 : SILENCE_MILLIS - SILENCE_AFTER_FAILURE_MILLIS;
             return getRunningMillis() - extraMillis > missingFromMillis;
         }
 
         boolean mayBeRunning() {
-            return !isMissing() && (isResultStale || !hasCallFailed);
+            return !isUnreachable() && (isResultStale || !hasCallFailed);
         }
 
         boolean isResponding() {
@@ -111,6 +138,10 @@ final class HomeReplica {
             return lastReply != null && lastReply.holdsPromise();
         }
 
+        boolean isBound() {
+            return lastReply != null && lastReply.status().holder() != NO_HOLDER;
+        }
+
         boolean isBoundToOtherPeer() {
             return lastReply != null
                     && lastReply.status().holder() != NO_HOLDER
@@ -119,6 +150,19 @@ final class HomeReplica {
 
         boolean isOtherPeerMissing() {
             return peers.stream().anyMatch(other -> other.member != member && other.isMissing());
+        }
+
+        /** Returns whether a promise to this peer would keep this member from deciding with the other, for no benefit. */
+        boolean needsCancellation() {
+            return !isOtherPeerMissing()
+                    || ((isMissing() || isBoundToOtherPeer())
+                            && peers.stream().anyMatch(other -> other.member != member && other.isConnected()));
+        }
+
+        /** Also fences the peer's promises that are in flight. */
+        void forgetPromise() {
+            cancellationCount++;
+            hasPromised = false;
         }
     }
 
@@ -129,6 +173,8 @@ final class HomeReplica {
         this.transport = transport;
         this.lastPollMillis = environment.getMonotonicMillis();
         this.peers = membership.listPeerIndexes().stream().map(Peer::new).toList();
+        this.bindingNumber = environment.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+        this.relay = new PromiseRelay(environment, membership, this::createNote, this::applyNote);
     }
 
     void start() {
@@ -143,6 +189,7 @@ final class HomeReplica {
             PaymentIdEntries share = page.entries().selectForHome(request.layout(), request.groupIndex());
             responder.respond(new MergeReply(new JournalPage(share, page.endCursor(), page.isLast()), getStatus()));
         });
+        relay.start();
         finishCopyIfComplete();
         pollPeriodically();
     }
@@ -168,13 +215,13 @@ final class HomeReplica {
     }
 
     /**
-     * Returns whether any peer that runs could restart now. With both peers running, this member must be able to decide with either. With
+     * Returns whether any peer that runs could restart now. With both peers recovered, this member must be able to decide with either. With
      * one missing, the hand-over must be complete in both directions, because this process holds no promise that its predecessor held.
      *
      * @param runsOldVersion tests a member index; such a peer makes no hand-over
      */
     boolean canReplacePeer(IntPredicate runsOldVersion) {
-        if (peers.stream().allMatch(Peer::isResponding)) {
+        if (peers.stream().allMatch(peer -> peer.isResponding() && peer.hasRecovered())) {
             return holder == NO_HOLDER && peers.stream().noneMatch(Peer::isBoundToOtherPeer);
         }
         return peers.stream()
@@ -213,16 +260,17 @@ final class HomeReplica {
         if (peer == null) {
             return new CopyReply(page, getStatus(), false, false);
         }
-        peer.recordContact();
+        peer.lastRequestMillis = getRunningMillis();
+        // A peer that accepts no calls is missing, because no member can recover from it.
+        if (!peer.hasCallFailed) {
+            peer.recordContact();
+        }
         boolean givesPromise = false;
         switch (request.purpose()) {
             case FOLLOW -> {}
             case RECOVER -> peer.cancellationCount++;
-            case CANCEL_PROMISE -> {
-                peer.cancellationCount++;
-                peer.hasPromised = false;
-            }
-            case BIND -> givesPromise = page.isLast() && mayDecideWith(peer.member) && peer.isOtherPeerMissing();
+            case CANCEL_PROMISE -> peer.forgetPromise();
+            case BIND -> givesPromise = page.isLast() && mayDecideWith(peer.member) && !peer.needsCancellation();
         }
         if (givesPromise) {
             holder = peer.member;
@@ -241,6 +289,9 @@ final class HomeReplica {
         runningMillisAtLastPoll = getRunningMillis();
         lastPollMillis = environment.getMonotonicMillis();
         peers.forEach(this::pollPeer);
+        if (peers.stream().anyMatch(peer -> peer.isUnreachable() || peer.isBound())) {
+            relay.exchangeNotes();
+        }
         environment.schedule(POLL_INTERVAL, this::pollPeriodically);
     }
 
@@ -248,10 +299,42 @@ final class HomeReplica {
         if (!isReady()) {
             return state == State.COPYING && !peer.isCopied ? CopyPurpose.RECOVER : CopyPurpose.FOLLOW;
         }
-        if (peer.isOtherPeerMissing()) {
-            return peer.hasPromised ? CopyPurpose.FOLLOW : CopyPurpose.BIND;
+        if (holder == peer.member && peer.needsCancellation()) {
+            return CopyPurpose.CANCEL_PROMISE;
         }
-        return holder == peer.member ? CopyPurpose.CANCEL_PROMISE : CopyPurpose.FOLLOW;
+        return peer.isOtherPeerMissing() && !peer.hasPromised ? CopyPurpose.BIND : CopyPurpose.FOLLOW;
+    }
+
+    private PromiseRelay.Note createNote() {
+        List<PromiseRelay.Binding> cancellations = peers.stream()
+                .filter(peer -> isReady() && holder == peer.member && peer.isUnreachable() && peer.needsCancellation())
+                .map(peer -> new PromiseRelay.Binding(peer.member, bindingNumber))
+                .toList();
+        List<PromiseRelay.Binding> releases = peers.stream()
+                .map(peer -> new PromiseRelay.Binding(peer.member, peer.cancelledBindingNumber))
+                .toList();
+        return new PromiseRelay.Note(membership.ownIndex(), cancellations, releases);
+    }
+
+    /** A note of any age is safe: forgetting a promise always is, and a release names the one binding that it ends. */
+    private void applyNote(PromiseRelay.Note note) {
+        for (Peer peer : peers) {
+            if (peer.member != note.member()) {
+                continue;
+            }
+            for (PromiseRelay.Binding cancellation : note.cancellations()) {
+                if (cancellation.peer() == membership.ownIndex()
+                        && cancellation.number() != peer.cancelledBindingNumber) {
+                    peer.forgetPromise();
+                    peer.cancelledBindingNumber = cancellation.number();
+                }
+            }
+            if (isReady()
+                    && holder == peer.member
+                    && note.releases().contains(new PromiseRelay.Binding(membership.ownIndex(), bindingNumber))) {
+                holder = NO_HOLDER;
+            }
+        }
     }
 
     private void pollPeer(Peer peer) {
@@ -271,6 +354,9 @@ final class HomeReplica {
             if (result instanceof CallResult.Success<CopyReply>(CopyReply reply)) {
                 peer.recordContact();
                 peer.lastReply = reply;
+                peer.recoveringSinceMillis = reply.status().isReady()
+                        ? Long.MAX_VALUE
+                        : Math.min(peer.recoveringSinceMillis, getRunningMillis());
                 mergeReply(peer, purpose, reply);
                 if (reply.givesPromise() && peer.cancellationCount == sentCancellationCount) {
                     store.getTable().contestDisputedKeys();

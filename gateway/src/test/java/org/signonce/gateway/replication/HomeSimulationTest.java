@@ -16,7 +16,9 @@ import org.signonce.gateway.replication.PaymentIdDecider.Decision;
 import org.signonce.gateway.store.PaymentIdLimits;
 import org.signonce.protocol.Spend;
 import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.DelayRange;
+import org.signonce.runtime.simulated.Message;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
@@ -47,6 +49,16 @@ class HomeSimulationTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void decidesEachPaymentIdOnce(long seed) {
+        runScenario(seed, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void decidesEachPaymentIdOnceWithDirectedLinkFailures(long seed) {
+        runScenario(seed, true);
+    }
+
+    private void runScenario(long seed, boolean hasDirectedFaults) {
         int groupCount = 1 + (int) (seed % 3);
         fixture = new HomeFixture(seed, groupCount, seed % 2 == 0 ? SHORT_WINDOW : HomeFixture.LONG_WINDOW);
         random = fixture.simulation.getRandom();
@@ -67,6 +79,9 @@ class HomeSimulationTest {
             if (random.nextInt(seed % 5 == 0 ? 8 : 30) == 0) {
                 injectFault();
             }
+            if (hasDirectedFaults && random.nextInt(25) == 0) {
+                injectDirectedFault();
+            }
             fixture.run(random.nextInt(40));
             updateRepairs();
         }
@@ -82,6 +97,55 @@ class HomeSimulationTest {
             fixture.decide(random.nextInt(3 * groupCount), fixture.createSpend(id, 9));
         }
         assertThat(decisionCounts).containsKeys(Decision.THIS_SPEND, Decision.UNDECIDED);
+    }
+
+    static IntStream listLinkSets() {
+        return IntStream.range(1, 1 << 6);
+    }
+
+    /**
+     * Each bit of {@code linkSet} lets one member call another. Whatever promises earlier faults have left, a member decides if all three
+     * are connected in some direction.
+     */
+    @ParameterizedTest
+    @MethodSource("listLinkSets")
+    void connectedMembersDecideAfterAnyDirectedLinkFailures(int linkSet) {
+        fixture = new HomeFixture(linkSet, 1, HomeFixture.LONG_WINDOW).startAll();
+        random = fixture.simulation.getRandom();
+        int[] links = {linkSet};
+        fixture.drop(message -> message.isRequest() && isBlocked(links[0], message));
+        boolean isConnected = Integer.bitCount((linkSet | linkSet >> 3) & 7) >= 2;
+        for (int round = 0; round < 6; round++) {
+            int isolatedMember = round % 3;
+            links[0] = round < 3 ? 9 << (isolatedMember + 1) % 3 : random.nextInt(1 << 6);
+            fixture.run(4_000);
+            raceSpends();
+            links[0] = linkSet;
+            fixture.run(6_000);
+
+            assertThat(raceSpends() || !isConnected)
+                    .as("a member decides in round %d", round)
+                    .isTrue();
+        }
+    }
+
+    /** Bit i is the call from member i to the next one, and bit i + 3 the opposite call. */
+    private boolean isBlocked(int linkSet, Message request) {
+        List<Endpoint> members =
+                IntStream.range(0, 3).mapToObj(fixture::getEndpoint).toList();
+        int caller = members.indexOf(request.source());
+        int server = members.indexOf(request.destination());
+        return caller >= 0 && (linkSet >> (server == (caller + 1) % 3 ? caller : server + 3) & 1) == 0;
+    }
+
+    /** Asks each member about a new ID, and about a rival of an earlier one. Returns whether a member has decided its new ID. */
+    private boolean raceSpends() {
+        boolean isDecided = false;
+        for (int member = 0; member < 3; member++) {
+            fixture.decideAtMember(member, fixture.createSpend(idCount, 1));
+            isDecided |= fixture.decideAtMember(member, fixture.createSpend(++idCount, 0));
+        }
+        return isDecided;
     }
 
     /** The gateways get the new directory one at a time, at their next restart. */
@@ -106,6 +170,15 @@ class HomeSimulationTest {
             fixture.request(
                     gateway, spend, random.nextInt(5) > 0, decision -> decisionCounts.merge(decision, 1, Integer::sum));
         }
+    }
+
+    private void injectDirectedFault() {
+        int gateway = random.nextInt(3 * fixture.listedGroupCount);
+        Endpoint caller = fixture.getEndpoint(gateway);
+        Endpoint server = fixture.getEndpoint(gateway / 3 * 3 + (gateway + 1 + random.nextInt(2)) % 3);
+        addLinkFault(fixture.drop(message -> message.isRequest()
+                && message.source().equals(caller)
+                && message.destination().equals(server)));
     }
 
     private void injectFault() {

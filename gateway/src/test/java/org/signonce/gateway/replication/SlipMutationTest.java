@@ -121,8 +121,20 @@ class SlipMutationTest {
                         "a promise applies after a release",
                         "promiseArrivesAfterItsCancellation",
                         REPLICA,
-                        "peer.hasPromised = false;",
-                        "peer.hasPromised = false; peer.cancellationCount--;"),
+                        "hasPromised = false;",
+                        "hasPromised = false; cancellationCount--;"),
+                new Slip(
+                        "a relayed release ends any promise",
+                        "relayedReleaseMeetsANewPromise",
+                        REPLICA,
+                        "note.releases().contains(new PromiseRelay.Binding(membership.ownIndex(), bindingNumber))",
+                        "note.releases().stream().anyMatch(release -> release.number() != 0)"),
+                new Slip(
+                        "a holder releases by a note and keeps the promise",
+                        "holderIsToldOnlyByNotes",
+                        REPLICA,
+                        "peer.forgetPromise();\n                    peer.cancelled",
+                        "peer.cancelled"),
                 new Slip(
                         "a stale release applies",
                         "cancellationArrivesAfterANewPromise",

@@ -146,6 +146,32 @@ final class SlipScenarios {
         decideWithThirdAndRecoverFromHolder();
     }
 
+    /** B cannot call its holder A, so notes end its first promise. They still name that promise when B has given the next. */
+    void relayedReleaseMeetsANewPromise() {
+        create(1, HomeFixture.LONG_WINDOW, 0).startAll();
+        Cancellable cancellations = fixture.drop(fixture.matchCopies(B, A, true, CopyPurpose.values()));
+        stopThirdAndAwaitBinding();
+        fixture.start(C);
+        fixture.run(4_000);
+        cancellations.cancel();
+        fixture.run(3_000);
+        stopThirdAndAwaitBinding();
+        fixture.drop(fixture.matchCopies(A, B, true, BIND));
+        fixture.run(500);
+        decideWithThirdAndRecoverFromHolder();
+    }
+
+    void holderIsToldOnlyByNotes() {
+        create(1, HomeFixture.LONG_WINDOW, 0).startAll();
+        stopThirdAndAwaitBinding();
+        Cancellable cancellations = fixture.drop(fixture.matchCopies(B, A, true, CopyPurpose.values()));
+        fixture.start(C);
+        fixture.run(4_000);
+        fixture.drop(fixture.matchCopies(A, B, true, BIND));
+        cancellations.cancel();
+        decideWithThirdAndRecoverFromHolder();
+    }
+
     void holderMissedTheDecision() {
         create(1, HomeFixture.LONG_WINDOW, 0).startAll();
         fixture.drop(matchCopyRequests(FOLLOW));
