@@ -1359,5 +1359,5 @@ components:
             retryable: {type: boolean}
             reason:
               type: string
-              enum: [conflict, lock_expired, amount_limit_exceeded, insufficient_votes, reversed, wrong_payment_id, reversal_key_unregistered]
+              enum: [conflict, lock_expired, amount_limit_exceeded, insufficient_votes, reversed, wrong_payment_id, reversal_key_unregistered, unauthenticated]
               description: Only with `pending`. The refusal that ended this attempt, although nothing proves that the payment never settles.

@@ -487,8 +487,12 @@ export class GatewayClient {
         const outcomes = await this.#sendPayments(gateway, [request], timeoutMillis);
         this.router.recordAnswer(gateway);
         const outcome = getOnlyElement(outcomes);
-        if (outcome.kind === "pending" && request.credential !== undefined)
-          return await this.#fetchPendingReason(gateway, request.payment, deadline);
+        if (outcome.kind === "pending") {
+          const pending = await this.#fetchPendingReason(gateway, request.payment, deadline);
+          if (request.credential !== undefined) return pending;
+          // A wallet takes a refusal only as advice to recover its coins, which makes the ledger decide. A reason is the same advice.
+          return pending.reason && !isRetryable(pending.reason) ? { kind: "refused", code: pending.reason } : outcome;
+        }
         if (outcome.kind !== "in_progress") return outcome;
       }
     } catch (error) {

@@ -32,6 +32,7 @@ import { getMaximum } from "../src/wallet-state.js";
 import { createDirectory, failCall, MockTransport, NETWORK_FILE } from "./fixtures.js";
 import { ANCHORS, LEDGER_KEY } from "./vectors.js";
 
+const GET_PENDING_REASONS = 485;
 export const [SUBMIT_OPERATIONS, GET_SPEND_STATUSES, SUBMIT_PAYMENTS, RELEASE_COINS] = [301, 318, 400, 409];
 export const [GET_ACCOUNT_DETAILS, GET_SPEND_DETAILS] = [327, 328];
 export const [GET_ROUTING_TABLE, GET_OFFSETS, WATCH_FUNDS] = [101, 102, 346];
@@ -305,10 +306,9 @@ export class MockNetwork extends MockTransport {
 
   startGateways(): void {
     this.handlers[SUBMIT_PAYMENTS] = ([{ payment }]: [PaymentRequest]) => [
-      this.submit(payment)
-        ? { kind: "accepted", certificate: createCertificate(payment) }
-        : { kind: "refused", code: "conflict" },
+      this.submit(payment) ? { kind: "accepted", certificate: createCertificate(payment) } : { kind: "pending" },
     ];
+    this.handlers[GET_PENDING_REASONS] = () => ["conflict"];
     this.handlers[RELEASE_COINS] = (orders: ReleaseOrder[]) => orders.map((order) => this.#releaseCoins(order));
   }
 

@@ -22,6 +22,7 @@ import org.signonce.gateway.replication.HomeMethods;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.api.gateway.CredentialScope;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
@@ -195,6 +196,22 @@ class LaneForwardingTest {
 
         assertThat(fixture.submitPayment(0, fixture.createRequest(payment)))
                 .isEqualTo(PaymentOutcome.ofPending(RefusalCode.REVERSED));
+    }
+
+    @Test
+    void forwardWithoutAnAnswerIsPendingAlsoIfTheKeyIsRevokedBeforeTheNextOne() {
+        fixture.simulation
+                .getNetwork()
+                .dropMessages(message -> message.source().equals(fixture.getGateway(3))
+                        && message.hasMethod(LaneMethods.FORWARD_PAYMENTS));
+        fixture.gateways[4]
+                .getTokenAuthority()
+                .setRevocations(List.of(new CredentialScope(fixture.merchant.getPublicKey(), 7L)));
+
+        assertThat(fixture.submitPayment(0, createTap()))
+                .isEqualTo(PaymentOutcome.ofPending(RefusalCode.UNAUTHENTICATED));
+        fixture.runBatches(5);
+        assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(PRICE);
     }
 
     @Test

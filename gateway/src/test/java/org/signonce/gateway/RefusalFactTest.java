@@ -69,6 +69,26 @@ class RefusalFactTest {
     }
 
     @Test
+    void requestForACertificateGetsAFinalRefusalOnlyWithAFact() {
+        Payment transfer = payer.signPayment(new Payee.Account(payer.key.getPublicKey()));
+        PaymentRequest request =
+                PaymentRequest.ofWallet(transfer, GatewayFixture.TIMEOUT_MILLIS).withCertificate();
+        PaymentRequest rival = PaymentRequest.ofWallet(payer.signConflict(transfer), GatewayFixture.TIMEOUT_MILLIS)
+                .withCertificate();
+        Cancellable loss = fixture.dropMethods("ledger.submit_certificates");
+        assertThat(fixture.submitPayment(0, request).certificate()).isNotNull();
+        fixture.setBehavior(Behavior.FALSE_REFUSALS, 0, 1, 2, 3, 4, 5, 6);
+
+        assertThat(fixture.submitPayment(OTHER_GROUP, request)).isEqualTo(PENDING_CONFLICT);
+        loss.cancel();
+        fixture.runBatches(15);
+
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+        assertThat(fixture.submitPayment(OTHER_GROUP, request).refusal()).isNull();
+        assertThat(fixture.submitPayment(OTHER_GROUP, rival)).isEqualTo(FINAL_CONFLICT);
+    }
+
+    @Test
     void acceptMarginMakesNoRefusalFinal() {
         Cancellable loss = acceptWithoutSettling();
         fixture.runBatches(11);

@@ -190,6 +190,17 @@ public final class PaymentDispatcher {
         return !follower.isEnabled() || (mayHelp && hedgeBudget.allowsHedge());
     }
 
+    /**
+     * A wallet that asks for a certificate takes a refusal only as advice to recover its coins, which makes the ledger decide. The reason
+     * of a pending outcome is the same advice.
+     */
+    private static PaymentOutcome convertReasonToAdvice(PaymentRequest request, PaymentOutcome outcome) {
+        RefusalCode reason = outcome.reason();
+        return request.credential() == null && request.includeCertificate() && reason != null && !reason.isRetryable()
+                ? PaymentOutcome.ofRefusal(reason)
+                : outcome;
+    }
+
     private void sendCalls() {
         while (!unsentCalls.isEmpty()) {
             unsentCalls.pollFirstEntry().getValue().send();
@@ -317,8 +328,9 @@ public final class PaymentDispatcher {
             }
         }
 
-        private void handleOutcome(int index, PaymentOutcome outcome) {
+        private void handleOutcome(int index, PaymentOutcome answer) {
             Dispatch dispatch = dispatches.get(index);
+            PaymentOutcome outcome = convertReasonToAdvice(dispatch.request, answer);
             dispatch.unansweredCount--;
             if (--unansweredCount == 0) {
                 timer.cancel();

@@ -289,15 +289,18 @@ public final class PaymentForwarder {
         }
 
         /**
-         * One attempt's failure says nothing about another attempt. Only the final refusal of a tap holds for all, except {@code REVERSED},
-         * because the other attempt may have settled before the reversal.
+         * One attempt's failure says nothing about another attempt. Only the final refusal of a tap holds for all, except {@code REVERSED}
+         * and {@code UNAUTHENTICATED}, because the other attempt may have settled before the reversal or the key's revocation.
          */
         private PaymentOutcome weakenOutcome(PaymentOutcome outcome) {
             RefusalCode refusal = outcome.refusal();
             if (refusal == null) {
                 return outcome.status() == PaymentOutcome.Status.TIMED_OUT ? PaymentOutcome.PENDING : outcome;
             }
-            return refusal.isRetryable() || refusal == RefusalCode.REVERSED || request.credential() == null
+            return refusal.isRetryable()
+                            || refusal == RefusalCode.REVERSED
+                            || refusal == RefusalCode.UNAUTHENTICATED
+                            || request.credential() == null
                     ? PaymentOutcome.ofPending(refusal)
                     : outcome;
         }

@@ -137,7 +137,7 @@ public final class PaymentService {
             } else if (authorization instanceof Validation.Valid
                     && !earlyReversals.containsSpend(spend)
                     && !recentReversals.hasReceipt(spend)
-                    && retries.needsResolution(request, refusal)) {
+                    && retries.needsResolution(refusal)) {
                 boolean isProven = refusal == RefusalCode.INSUFFICIENT_VOTES
                         && receiver.exceedsCommitteeSize(spend, request.extraVotes());
                 retries.resolveRefusal(request, refusal, isProven, deadlineMillis, deliver);
@@ -426,7 +426,7 @@ public final class PaymentService {
         } else if (refusal != null
                 && !(refusal == RefusalCode.REVERSED
                         && recentReversals.hasReceipt(attempt.getPayment().spend()))
-                && retries.needsResolution(attempt.request, refusal)) {
+                && retries.needsResolution(refusal)) {
             boolean isProven = attempt.voteRefusal != null && attempt.voteRefusal.isProven();
             retries.resolveRefusal(
                     attempt.request, refusal, isProven, attempt.deadlineMillis, beginResolving(attempt, nowMillis));

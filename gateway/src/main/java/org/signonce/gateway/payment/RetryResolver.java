@@ -57,11 +57,8 @@ public final class RetryResolver {
         this.paymentIds = paymentIds;
     }
 
-    /** A wallet that asks for the certificate of its transfer takes a refusal as advice, and follows the ledger itself. */
-    boolean needsResolution(PaymentRequest request, RefusalCode refusal) {
-        return refusal == RefusalCode.REVERSED
-                || (STATE_REFUSALS.contains(refusal)
-                        && (request.credential() != null || !request.includeCertificate()));
+    boolean needsResolution(RefusalCode refusal) {
+        return refusal == RefusalCode.REVERSED || STATE_REFUSALS.contains(refusal);
     }
 
     /**
@@ -94,6 +91,7 @@ public final class RetryResolver {
         private final PartitionQueue queue;
         private final SignedSpend signedSpend;
         private final Object client;
+        private final boolean needsCertificate;
         private final long deadlineMillis;
         private final Consumer<PaymentOutcome> callback;
 
@@ -114,6 +112,7 @@ public final class RetryResolver {
             this.signedSpend = request.payment().signedSpend();
             // Callers without a credential are together one client.
             this.client = credential == null ? queue : credential.merchant();
+            this.needsCertificate = credential == null && request.includeCertificate();
             this.defaultOutcome = defaultOutcome;
             this.deadlineMillis = deadlineMillis;
             this.callback = callback;
@@ -132,7 +131,15 @@ public final class RetryResolver {
         void applyVerdict(SpendVerdict verdict) {
             RefusalCode reason = defaultOutcome.reason();
             switch (verdict) {
-                case PAID -> acceptIfPaymentIdIsDecided();
+                case PAID -> {
+                    if (needsCertificate && defaultOutcome.code() != null) {
+                        // The wallet trusts no acceptance without a certificate. The reason makes it ask the ledger
+                        // itself.
+                        finish(PaymentOutcome.ofPending(defaultOutcome.code()));
+                    } else {
+                        acceptIfPaymentIdIsDecided();
+                    }
+                }
                 case REVERSED -> finish(PaymentOutcome.ofRefusal(RefusalCode.REVERSED));
                 case CONSUMED -> finish(PaymentOutcome.ofRefusal(RefusalCode.CONFLICT));
                 case RECLAIMED -> finish(PaymentOutcome.ofRefusal(RefusalCode.LOCK_EXPIRED));

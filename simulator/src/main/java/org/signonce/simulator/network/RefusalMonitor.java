@@ -54,9 +54,7 @@ final class RefusalMonitor {
 
     private boolean isChecked(PaymentRequest request, RefusalCode refusal) {
         Spend spend = request.payment().spend();
-        boolean isAdviceToWallet = request.credential() == null && request.includeCertificate();
         return CHECKED_CODES.contains(refusal)
-                && !isAdviceToWallet
                 && !(refusal == RefusalCode.INSUFFICIENT_VOTES && request.extraVotes() > 0)
                 && !reversingIds.contains(spend.id())
                 && !testbed.scenario.operators().allowsDoubleCertificates(spend.committeeId());
