@@ -434,6 +434,10 @@ public final class GatewayNode implements Node {
             status.put(
                     "recovery_state", components.recovery.updateState().name().toLowerCase(Locale.ROOT));
             status.put("payment_id_layout", components.homes.getLayout());
+            Endpoint holder = components.homes.findHolder();
+            if (holder != null) {
+                status.put("payment_id_holder", holder.toAddress());
+            }
             status.put("registered_merchants", components.merchants.countRegisteredMerchants());
             status.put("min_quorum_overlap", config.minQuorumOverlap());
             status.put("payments_in_flight", components.admission.getInFlightCount());

@@ -81,11 +81,14 @@ class CutOffGatewayTest {
                     .subList(0, 4)
                     .forEach(guarantor -> guarantor.startEndorsementMisroutingRelay(fixture.directory));
         }
-        fixture.guarantors.getLast().startRelay(fixture.directory);
+        fixture.simulation.schedule(
+                Duration.ofSeconds(hasDishonestRelays ? 10 : 0),
+                () -> fixture.guarantors.getLast().startRelay(fixture.directory));
         blockLedgerLinks(3);
 
         assertThat(fixture.submitPayment(claim)).isEqualTo(PaymentOutcome.ACCEPTED);
         fixture.simulation.runFor(Duration.ofMillis(GatewayFixture.ACCEPT_MARGIN_MILLIS / 2));
+        fixture.runBatches(hasDishonestRelays ? 10 : 0);
 
         CallResult<SpendDetails> details =
                 fixture.simulation.await(callback -> fixture.ledger.getSpendDetails(claim.spend(), callback));

@@ -19,6 +19,7 @@ import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
@@ -138,7 +139,7 @@ class DuplicatePaymentIdTest {
 
     @Test
     void refusalOutlastsAPowerLossOfTheWholeGroup() {
-        dropBackgroundCopies();
+        Cancellable loss = dropBackgroundCopies();
         fixture.stopLedger();
         assertThat(fixture.submitPayment(2, fixture.createRequest(payer.signPayment())))
                 .isEqualTo(PaymentOutcome.ACCEPTED);
@@ -148,6 +149,8 @@ class DuplicatePaymentIdTest {
         fixture.runBatches(1);
 
         IntStream.range(0, 3).forEach(index -> fixture.restartGateway(index, false));
+        // These calls also tell a gateway that its peers have recovered.
+        loss.cancel();
         fixture.startLedger();
         fixture.awaitReady();
 
@@ -156,8 +159,8 @@ class DuplicatePaymentIdTest {
         assertThat(fixture.getBalance(fixture.merchant)).isEqualTo(2 * PRICE);
     }
 
-    private void dropBackgroundCopies() {
-        fixture.simulation
+    private Cancellable dropBackgroundCopies() {
+        return fixture.simulation
                 .getNetwork()
                 .dropMessages(message -> message.hasMethod(HomeMethods.COPY)
                         && message.decodeRequest(HomeMethods.COPY).purpose() == HomeMethods.CopyPurpose.FOLLOW);

@@ -118,6 +118,8 @@ class HandOverRestartTest {
     void thirdGatewayReleasesTwoThatAreBoundToEachOtherAndLoseTheirLink() {
         fixture.gatewayMachines.get(2).pause();
         fixture.runBatches(4);
+        assertThat(fixture.gateways[0].getStatus())
+                .containsEntry("payment_id_holder", fixture.getGateway(1).toAddress());
         blockCalls(0, 1);
         blockCalls(1, 0);
         fixture.gatewayMachines.get(2).resume();

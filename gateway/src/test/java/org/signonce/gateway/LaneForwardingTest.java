@@ -215,6 +215,25 @@ class LaneForwardingTest {
     }
 
     @Test
+    void forwardedReversalWithoutAnAnswerGetsNoFinalRefusalForARevokedKey() {
+        Payment payment = payer.signPayment();
+        fixture.simulation
+                .getNetwork()
+                .dropMessages(message -> !message.isRequest() && message.hasMethod(LaneMethods.FORWARD_REVERSALS));
+        fixture.simulation.schedule(
+                Duration.ofMillis(200),
+                () -> fixture.gateways[0]
+                        .getTokenAuthority()
+                        .setRevocations(List.of(new CredentialScope(fixture.merchant.getPublicKey(), 7L))));
+
+        assertThat(fixture.reversePayment(0, new ReversalRequest(fixture.terminal, payment))
+                        .refusal())
+                .isEqualTo(RefusalCode.UNAVAILABLE);
+        fixture.runBatches(5);
+        assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+
+    @Test
     void slowPaymentCausesNoFurtherAttempt() {
         fixture.guarantors.forEach(guarantor -> guarantor.delay = Duration.ofMillis(220));
 

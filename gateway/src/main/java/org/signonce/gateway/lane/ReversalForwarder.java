@@ -103,6 +103,10 @@ public final class ReversalForwarder {
         private final BitSet decidedIndexes = new BitSet();
         private final BitSet forwardedIndexes = new BitSet();
         private final BitSet localIndexes = new BitSet();
+
+        /** Unlike {@code forwardedIndexes}, this keeps an index after its call has ended. */
+        private final BitSet sentIndexes = new BitSet();
+
         private Cancellable timer = Cancellable.NONE;
         private boolean isFinished;
 
@@ -130,6 +134,7 @@ public final class ReversalForwarder {
 
         private void forwardReversals(Endpoint member, List<Integer> indexes) {
             indexes.forEach(forwardedIndexes::set);
+            indexes.forEach(sentIndexes::set);
             List<NamedReversal> forwarded = indexes.stream().map(reversals::get).toList();
             batcher.forwardReversals(member, forwarded, answers -> {
                 forwardCount -= indexes.size();
@@ -177,8 +182,12 @@ public final class ReversalForwarder {
             if (decidedIndexes.get(index)) {
                 return;
             }
-            outcomes[index] = outcome;
-            decidedIndexes.set(index, isLastAttempt || !outcome.isRetryable());
+            // The other attempt may have reversed the payment before the key's revocation.
+            boolean isUncertain = outcome.refusal() == RefusalCode.UNAUTHENTICATED
+                    && sentIndexes.get(index)
+                    && localIndexes.get(index);
+            outcomes[index] = isUncertain ? SettlementOutcome.ofRefusal(RefusalCode.UNAVAILABLE) : outcome;
+            decidedIndexes.set(index, isLastAttempt || !outcomes[index].isRetryable());
             if (decidedIndexes.cardinality() == outcomes.length) {
                 finish();
             }

@@ -74,6 +74,14 @@ public final class PaymentIdHomes {
         return replica.mayDecideWith(groups.getMembership().members().indexOf(peer));
     }
 
+    /** Returns the only peer with which this member may decide, or null if it has given no promise. */
+    public @Nullable Endpoint findHolder() {
+        int holder = replica.getStatus().holder();
+        return holder == MemberStatus.NO_HOLDER
+                ? null
+                : groups.getMembership().members().get(holder);
+    }
+
     /** Returns whether this group was added to others, and has yet to merge their payment IDs. */
     public boolean isNewGroup() {
         return store.getSeal() > 0 && groups.getOwnIndex() >= Math.max(1, store.getLayout());

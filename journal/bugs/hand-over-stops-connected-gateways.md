@@ -1,0 +1,53 @@
+# The hand-over stopped a group with two connected gateways
+
+**Found by** an independent tester (a model), in four ways. A, B and C are the gateways of one group.
+
+| Fault | Result | Cause |
+|---|---|---|
+| C pauses, and the link between A and B fails before it resumes | All are ready, and nobody decides | Only a member's own call to its holder ended a promise |
+| A cannot call C, B pauses, and later C dies | A and B are ready, and nobody decides | The same |
+| C accepts no calls, and A restarts | A never recovers | C's own calls counted as contact, so no hand-over began |
+| C cannot recover, and A and B restart in turn | B never recovers | A peer that answered counted as present |
+
+**Fix.**
+
+- `PromiseRelay` carries a cancellation and its release in calls of any direction, also through the third member. Both name the promise by its number, so a note of any age is safe.
+- A peer is missing while the calls to it fail, and after a second of recovery. Readiness needs two recovered peers, or the hand-over.
+- A member also asks for its release if its holder is missing or bound to the third, and it is in contact with the third. Otherwise the new meaning of missing would keep it bound for no benefit.
+
+## The model
+
+An explicit-state model has one payment ID, two spends, unbounded crashes and one lost disk at a time. Any message may wait for ever, so its safety covers every link failure. It was extended by stale
+cancellations, repeated releases and a check of progress.
+
+It has three simplifications that can be switched on: every write is durable at once, a copy is atomic, and a decision is one step. No state has two winners in these runs.
+
+| Simplifications | States |
+|---|---|
+| All three | 944,443 |
+| Durable writes and one-step decisions | 11,160,252 |
+| Durable writes and atomic copies | 12,621,120 |
+
+The runs with durable writes alone, and with no simplification, did not end within 7 minutes. The fix changes nothing about `fsync`.
+
+Each of these lets both spends win: the third member answers a cancellation in the holder's place; a member unbinds on a timeout; a release does not name its promise; a relayed cancellation leaves a
+promise in flight; a member has two holders.
+
+Progress starts from each of the 16,177 reachable combinations of promises, under each of 76 cases: the 64 sets of directed links, and those that remain with one member down. Two recovered members must
+end up deciding if one can call the other, and each is connected to its holder in some direction. The model's timers are abstract: a member knows at once which links work.
+
+| Policy | Cases that stop the group | Cases that omit a hand-over |
+|---|---|---|
+| 0.5.0 | 41 | 33 |
+| The new one without notes | 41 | 0 |
+| With notes, but not through the third member | 27 | 0 |
+| With notes, but a member cancels only when the third is not missing | 41 | 0 |
+| **The new one** | **0** | **0** |
+
+No policy cycles between promise and cancellation.
+
+**What remains.** A member whose holder is dead or cut off from both peers stays bound, because every way to unbind it alone is one of the faults above. A member that restarts still needs its own calls to both peers, or to its holder.
+
+**Cost.** Method 701. A member sends it ten times a second to each peer, but only while a peer is unreachable or bound. A recovery that takes over a second now causes a hand-over between the other two.
+
+**Tests.** Four in `HandOverRestartTest`, one for each fault. `HomeSimulationTest` runs all 63 link sets, and its random faults with directed failures, against its map. `SlipMutationTest` has two more mutants.
