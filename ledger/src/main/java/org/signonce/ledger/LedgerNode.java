@@ -17,6 +17,7 @@ import org.signonce.ledger.log.MirroredLog;
 import org.signonce.ledger.replica.HistoryReplica;
 import org.signonce.ledger.replica.SnapshotFollower;
 import org.signonce.ledger.replica.SnapshotHead;
+import org.signonce.ledger.service.AcquirerSubmitters;
 import org.signonce.ledger.service.BatchCoordinator;
 import org.signonce.ledger.service.BatchParticipant;
 import org.signonce.ledger.service.ConflictService;
@@ -162,15 +163,23 @@ public final class LedgerNode implements Node {
         settlementFeed.register();
         var recalls = new RecallService(environment, started);
         recalls.register();
+        var submitters = new AcquirerSubmitters(started);
         SubmissionService submissionService = new SubmissionService(
-                environment, started, submissions, settlementFeed, recalls, space, config.maxMerchantAccounts());
+                environment,
+                started,
+                submissions,
+                settlementFeed,
+                recalls,
+                submitters,
+                space,
+                config.maxMerchantAccounts());
         submissionService.register();
         QueryService queries = new QueryService(environment, started, submissions);
         queries.register();
         new RevokedKeyService(environment, started, relay).register();
         new SpendFeedService(environment, started).register();
         new ConflictService(environment, started).register();
-        ReturnService returns = new ReturnService(environment, started);
+        ReturnService returns = new ReturnService(environment, started, submitters);
         returns.register();
         LockAdvancer advancer = new LockAdvancer(environment, started);
         advancer.register();

@@ -27,6 +27,8 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.SpendDetails;
+import org.signonce.protocol.api.ledger.VoidedSpendPage;
+import org.signonce.protocol.api.ledger.VoidedSpendQuery;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.rpc.CallResult;
@@ -45,6 +47,40 @@ class ClaimTest {
     void auditBatches() {
         ledger.awaitConfirmed(ledger.getSealedHeight() + SimulatedLedger.CLAIM_WINDOW_BATCHES + 4);
         new ExportAudit(ledger).auditSpendDetails();
+    }
+
+    /** The other acquirer submits with its gateway's certificate, or endorses with its reversal key. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void claimRanksFirstOnlyThroughTheAcquirerOfItsMerchant(boolean isEndorsed) {
+        SigningKey ownKey = ledger.keys.createKey();
+        SigningKey otherKey = ledger.keys.createKey();
+        for (SigningKey key : List.of(ownKey, otherKey)) {
+            ledger.apply(
+                    new Operation.RegisterAcquirer(ledger.keys.createKey().getPublicKey(), key.getPublicKey()),
+                    ledger.keys.issuerKey);
+        }
+        ledger.awaitConfirmed(
+                ledger.apply(new Operation.RegisterReversalKey(ownKey.getPublicKey()), firstMerchant) + 1);
+        LedgerClient own = new LedgerClient(
+                        ledger.simulation
+                                .addMachine(Endpoint.parse("own@own-gateway:1"))
+                                .boot(),
+                        ledger.directory)
+                .setReaderKey(() -> ownKey);
+        var poll = new VoidedSpendQuery(ownKey.getPublicKey(), 1, false, false, List.of());
+        ledger.<VoidedSpendPage>call(callback -> own.takeVoidedSpends(ledger.getPartition(lock), poll, callback));
+        LedgerClient other = isEndorsed
+                ? new LedgerClient(ledger.clientEnvironment, ledger.directory).setReaderKey(() -> otherKey)
+                : ledger.acquirerClient;
+        settle(lock, 0, 100_000);
+        Certificate payment = certify(ledger.createSpend(lock, 0, 300, firstMerchant));
+
+        ledger.<List<Decision>>call(callback -> other.submitCertificates(List.of(payment), callback));
+        assertThat(ledger.getSpendDetails(payment.spend()).isClaimFromGateway()).isFalse();
+
+        ledger.<List<Decision>>call(callback -> own.submitCertificates(List.of(payment), callback));
+        assertThat(ledger.getSpendDetails(payment.spend()).isClaimFromGateway()).isTrue();
     }
 
     @Test

@@ -15,6 +15,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.rpc.CallResult;
@@ -62,6 +63,31 @@ class PaddedCertificateTest {
         ledger.simulation.runFor(Duration.ofMillis(500));
 
         assertThat(results).singleElement().isInstanceOf(CallResult.Success.class);
+    }
+
+    @Test
+    void reclaimWaitsForACertificateThatIsBehindLargeAnonymousBundles() {
+        long fallbackHeight = ledger.getSealedHeight() + 12;
+        var expiring =
+                ledger.fundLocks(List.of(lock.ownerKey()), 100, fallbackHeight).getFirst();
+        ledger.submit(new Operation.Reclaim(0, expiring.id()), lock.ownerKey());
+        Certificate timely = ledger.certify(ledger.createSpend(expiring, 0, 100, merchant));
+        byte[] largeBundle = new CertificateBundle(Collections.nCopies(
+                        30, padCertificate(ledger.certify(ledger.createSpend(lock, 0, 10, merchant), 0))))
+                .encode();
+        ledger.awaitConfirmed(fallbackHeight - 3);
+        Duration latency = SimulatedLedger.INTERVAL.multipliedBy(2);
+        ledger.getPrimary(0).setOffloadLatency(new DelayRange(latency, latency));
+        for (int index = 0; index < 3; index++) {
+            var stranger =
+                    ledger.simulation.addClientMachine("stranger-" + index).boot();
+            new LedgerClient(stranger, ledger.directory, Duration.ZERO).submitBundle(0, largeBundle, _ -> {});
+        }
+        ledger.simulation.runFor(Duration.ofMillis(100));
+
+        List<Decision> decisions = ledger.submit(Collections.nCopies(30, padCertificate(timely)));
+
+        assertThat(decisions.getFirst().outcome()).isEqualTo(Outcome.SETTLED);
     }
 
     @Test

@@ -106,11 +106,17 @@ public final class BatchParticipant {
             closeResponder = responder;
         } else if (diskSpace.admitChange(DiskSpace.Level.EXHAUSTED, responder)) {
             closeResponder = responder;
+            submissions.beginClose();
             submissions.runAfterArrivals(() -> runReclaimsAndClose(height));
         }
     }
 
     private void runReclaimsAndClose(long height) {
+        // A certificate that arrived a whole batch ago precedes the reclaims, whoever has submitted it.
+        if (partition.getState().hasDueReclaims()
+                && submissions.tryRunAfterOverdue(() -> runReclaimsAndClose(height))) {
+            return;
+        }
         // The first batch of rules version 2 reads the history as it closes, and a reclaim can become due while it
         // waits.
         partition.computeUntilSuccess(partition.createReadSet(), () -> runReclaimsOrClose(height), isClosed -> {

@@ -30,12 +30,14 @@ public final class ReturnService implements VoidedSpends.Listener {
 
     private final Environment environment;
     private final Partition partition;
+    private final AcquirerSubmitters submitters;
     private final ReturnTiming timing;
     private final Set<String> gatewayOrganizations;
     private final Map<PublicKey, AcquirerWork> workByAcquirerId = new HashMap<>();
     private final Set<AcquirerWork> changedWork = new LinkedHashSet<>();
 
-    public ReturnService(Environment environment, Partition partition) {
+    public ReturnService(Environment environment, Partition partition, AcquirerSubmitters submitters) {
+        this.submitters = submitters;
         this.environment = environment;
         this.partition = partition;
         timing = new ReturnTiming(partition.getParameters().batchIntervalMillis());
@@ -90,6 +92,7 @@ public final class ReturnService implements VoidedSpends.Listener {
             responder.fail(ErrorCode.FORBIDDEN, "reversalKey=%s is revoked".formatted(query.reversalKey()));
             return;
         }
+        submitters.recordKeyProof(acquirerId, caller.organization());
         AcquirerWork work = getWork(acquirerId);
         long connectionId = caller.connectionId();
         query.failures()

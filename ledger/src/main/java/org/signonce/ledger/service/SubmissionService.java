@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DiskSpace;
@@ -60,11 +61,13 @@ public final class SubmissionService {
 
     /**
      * @param isFromAcquirer whether the caller authenticated as an organization that runs gateways
+     * @param isVouched whether a bundle counts as one that a gateway of its merchants has submitted
      * @param orderedBytes what the submission has reserved in the {@link VerificationLane}
      * @param freeBacklog frees the submission's share of the backlog
      */
     private record Submission(
             boolean isFromAcquirer,
+            Predicate<Command.SettleCertificates> isVouched,
             byte[] bytes,
             int orderedBytes,
             Responder<Receipt> responder,
@@ -78,6 +81,7 @@ public final class SubmissionService {
     private final Partition partition;
     private final SubmissionQueue queue;
     private final SettlementFeedService settlementFeed;
+    private final AcquirerSubmitters submitters;
     private final DiskSpace diskSpace;
     private final OperationAdmission admission;
     private final SubmissionVerifier verifier;
@@ -106,10 +110,12 @@ public final class SubmissionService {
             SubmissionQueue queue,
             SettlementFeedService settlementFeed,
             RecallService recalls,
+            AcquirerSubmitters submitters,
             DiskSpace diskSpace,
             long maxMerchantAccounts) {
         admission =
                 new OperationAdmission(environment, partition, recalls.getActivation(), diskSpace, maxMerchantAccounts);
+        this.submitters = submitters;
         this.diskSpace = diskSpace;
         this.environment = environment;
         this.partition = partition;
@@ -175,7 +181,7 @@ public final class SubmissionService {
                 .register(
                         method,
                         (caller, bytes, responder) ->
-                                handleSubmission(method, verifications, caller, bytes, responder));
+                                handleSubmission(method, verifications, caller, _ -> false, bytes, responder));
     }
 
     /** Until a worker has verified the endorsement, the submission has only the rights of its caller. */
@@ -202,17 +208,23 @@ public final class SubmissionService {
                             && verified.command() instanceof Command.SettleCertificates command
                             && endorsement.verify(networkId, Endorsement.BUNDLE_DOMAIN)
                     ? new SubmissionVerifier.Verified(
-                            command.markFromAcquirer(), verified.refusals(), verified.certificates())
+                            command.withAcquirerMark(true), verified.refusals(), verified.certificates())
                     : verified;
         };
         handleSubmission(
-                EndorsementMethods.SUBMIT_CERTIFICATES, () -> verification, caller, endorsement.encode(), responder);
+                EndorsementMethods.SUBMIT_CERTIFICATES,
+                () -> verification,
+                caller,
+                bundle -> bundle.isFromAcquirer() && !submitters.isForeignToKey(bundle, endorsement.reversalKey()),
+                endorsement.encode(),
+                responder);
     }
 
     private void handleSubmission(
             Method<?, Receipt> method,
             Supplier<Function<byte[], SubmissionVerifier.Verified>> verifications,
             Caller caller,
+            Predicate<Command.SettleCertificates> isEndorsed,
             byte[] bytes,
             Responder<Receipt> responder) {
         if (!partition.admit(responder)) {
@@ -239,6 +251,10 @@ public final class SubmissionService {
                 isBundle && isFromAcquirer ? partition.getSettlementLag().trackBundle() : () -> {};
         var submission = new Submission(
                 isFromAcquirer,
+                bundle -> isEndorsed.test(bundle)
+                        || (isFromAcquirer
+                                && isVersion2Scheduled()
+                                && !submitters.isForeignToOrganization(bundle, caller.organization())),
                 bytes,
                 orderedBytes,
                 responder,
@@ -304,6 +320,19 @@ public final class SubmissionService {
                     action.run();
                     onApplied.run();
                 })));
+    }
+
+    /** Call this as the close of a batch begins. The anonymous submissions that preceded the previous call are then overdue. */
+    void beginClose() {
+        lane.advanceAge();
+    }
+
+    /**
+     * Returns false if no anonymous submission is overdue. Otherwise verifies those first, and then does what {@link #runAfterArrivals}
+     * does.
+     */
+    boolean tryRunAfterOverdue(Runnable action) {
+        return lane.tryRunAfterOverdue(() -> runAfterArrivals(action));
     }
 
     /** Returns whether an applied submission may still lack a {@code returned} event. */
@@ -439,9 +468,12 @@ public final class SubmissionService {
             case Command.SettleCertificates certificates
             when submission.isFromAcquirer() ->
                 partition.executeWhenLoaded(
-                        isVersion2Scheduled() ? certificates.markFromAcquirer() : certificates,
+                        certificates.withAcquirerMark(submission.isVouched().test(certificates)),
                         readSet,
                         decisions -> callback.accept(new CallResult.Success<>(decisions)));
+            case Command.SettleCertificates certificates ->
+                partition.loadAndExecute(
+                        certificates.withAcquirerMark(submission.isVouched().test(certificates)), readSet, callback);
             case Command.RunOperations run
             when !submission.isFromAcquirer() && admission.hasUnregisteredListing(run.operations()) ->
                 callback.accept(

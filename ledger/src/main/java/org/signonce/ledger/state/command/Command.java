@@ -137,7 +137,7 @@ public sealed interface Command extends Encodable {
      *
      * @param spends the decoded spends of {@code encodedBundle}
      * @param voters for each certificate, the members with a valid vote, or none if it failed verification
-     * @param isFromAcquirer whether an authenticated gateway submitted the bundle
+     * @param isFromAcquirer whether a gateway of its merchants' acquirer submitted the bundle
      */
     record SettleCertificates(
             byte[] encodedBundle,
@@ -188,8 +188,8 @@ public sealed interface Command extends Encodable {
             return CertificateBundle.isCompact(encodedBundle);
         }
 
-        public SettleCertificates markFromAcquirer() {
-            return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, true);
+        public SettleCertificates withAcquirerMark(boolean isMarked) {
+            return new SettleCertificates(encodedBundle, compressedBundle, spends, voters, isMarked);
         }
 
         /** Returns a command that skips all certificates but the first {@code count}. */

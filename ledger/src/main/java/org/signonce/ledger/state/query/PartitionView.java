@@ -165,6 +165,12 @@ public final class PartitionView {
         return data.acquirers().isAcquirerKey(key, account);
     }
 
+    /** Returns null unless {@code account} is bound to an acquirer. */
+    public @Nullable PublicKey findAcquirerIdOfAccount(PublicKey account) {
+        var acquirer = data.acquirers().findByAccount(account);
+        return acquirer == null ? null : data.voidedSpends().findAcquirerId(acquirer.getCurrentKey());
+    }
+
     public @Nullable AcquirerStatus findAcquirer(PublicKey key) {
         return data.acquirers().findStatus(key);
     }

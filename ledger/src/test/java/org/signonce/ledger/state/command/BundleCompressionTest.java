@@ -32,7 +32,7 @@ class BundleCompressionTest {
                 bundle.certificates().stream().map(Certificate::signedSpend).toList();
 
         byte[] logged = Command.SettleCertificates.create(bundle.encode(), /* isCompressed= */ true, spends, voters)
-                .markFromAcquirer()
+                .withAcquirerMark(true)
                 .encode();
 
         var replayed = (Command.SettleCertificates) Command.CODEC.decode(network.networkId, logged);
