@@ -2,7 +2,7 @@
 
 **Found by** a model that listed every queue with a share for each connection, after a tester (a model) had named the ledger's queries and lock lookups.
 
-**How it showed.** In the simulator, 300 anonymous connections kept a gateway's vote waiting beyond a tap's deadline, and 1,024 connections of one party preceded a gateway's query. It was not shown on real processes.
+**How it showed.** In the simulator, 300 anonymous connections filled a guarantor's queue, which then refused a gateway's payment, and 1,024 connections of one party preceded a gateway's query. It was not shown on real processes.
 
 **Cause.** These queues gave each connection a turn. An operator may open 1,024, and anonymous callers 16,384.
 

@@ -18,7 +18,7 @@ an operator may open 1,024.
 | Partial responses, and requests that a server does not read | A budget for all outgoing connections. The TypeScript SDK has one for each organization, and no longer copies a response once for each chunk |
 | Error frames, and frames that answer nothing | Their real size, and one for each request |
 | Sockets to the addresses of old routing tables | Closed once idle. The wallet API forgets its counters for them |
-| Time of another operator's requests | An eighth of a thread (`TimeShare`) |
+| Time of another operator's requests | An eighth of a thread's CPU time (`TimeShare`). The first second is free, because a cold node loads its classes then. Wall time would charge a pause of the process to an honest caller |
 | Time of anonymous requests | A queue in which addresses take turns, behind the polls of the sockets |
 | Decoded reports at a watchtower | Charged by their leaves. One report decodes to at most 131,072 |
 

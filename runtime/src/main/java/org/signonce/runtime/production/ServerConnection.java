@@ -53,9 +53,9 @@ final class ServerConnection extends FramedConnection {
             if (timeShare == null) {
                 step.run();
             } else {
-                long startNanos = System.nanoTime();
+                long startNanos = THREADS.getCurrentThreadCpuTime();
                 step.run();
-                timeShare.recordStep(startNanos, System.nanoTime());
+                timeShare.recordStep(THREADS.getCurrentThreadCpuTime() - startNanos, System.nanoTime());
             }
         }
     }

@@ -1,23 +1,25 @@
 package org.signonce.runtime.production;
 
-/** The time that one organization's requests may take for their framing, decoding and handlers. Thread-safe. */
+/** The CPU time that one organization's requests may take for their framing, decoding and handlers. Thread-safe. */
 final class TimeShare {
     static final int SHARE_DIVISOR = 8;
     static final long BURST_NANOS = 100_000_000;
-    /** A longer step has probably included a pause of the process, which the caller did not cause. */
-    static final long MAX_STEP_NANOS = 25_000_000;
+    /** Covers the loading and interpretation of the code of each method, which the first caller pays for. */
+    static final long WARM_UP_NANOS = 1_000_000_000;
 
     /** When the time that has been used is earned back. */
     private long repaidNanos;
+
+    private long remainingWarmUpNanos = WARM_UP_NANOS;
 
     TimeShare(long nowNanos) {
         repaidNanos = nowNanos;
     }
 
-    synchronized void recordStep(long startNanos, long endNanos) {
-        repaidNanos = startNanos
-                + Math.max(0, repaidNanos - startNanos)
-                + Math.min(endNanos - startNanos, MAX_STEP_NANOS) * SHARE_DIVISOR;
+    synchronized void recordStep(long cpuNanos, long nowNanos) {
+        long freeNanos = Math.min(cpuNanos, remainingWarmUpNanos);
+        remainingWarmUpNanos -= freeNanos;
+        repaidNanos = nowNanos + Math.max(0, repaidNanos - nowNanos) + (cpuNanos - freeNanos) * SHARE_DIVISOR;
     }
 
     /** Returns whether requests must be refused. */

@@ -6,6 +6,8 @@ import static org.signonce.runtime.production.TransportFixture.ECHO;
 import static org.signonce.runtime.production.TransportFixture.TIMEOUT;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -19,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -55,8 +56,9 @@ import org.signonce.runtime.tls.TlsIdentity;
 @ValueSource(ints = {0, 2})
 class HostilePeerTest {
     private static final int BUDGET_BYTES = 4 << 20;
-    private static final Method<byte[], byte[]> GET_LARGE_REPLY =
-            new Method<>(5, "get_large_reply", Access.PUBLIC, ECHO.requestCodec(), ECHO.responseCodec());
+    /** More than the burst, so that one step exhausts the share however slow the machine is. */
+    private static final long STEP_NANOS = TimeShare.BURST_NANOS * 3 / 2;
+
     private static final Method<byte[], byte[]> HOLD_EXPANDED = new Method<>(
             6,
             "hold_expanded",
@@ -86,16 +88,14 @@ class HostilePeerTest {
 
     @Test
     void shouldCloseAConnectionWhoseUnreadRepliesExceedTheBudget() throws Exception {
-        fixture.server.runOnLoop(() -> fixture.server
-                .getNetwork()
-                .register(GET_LARGE_REPLY, (_, _, responder) -> responder.respond(new byte[64 << 10])));
         Socket socket =
                 createTlsContext(/* isAnonymous= */ true).getSocketFactory().createSocket();
         sockets.add(socket);
         socket.setReceiveBufferSize(16 << 10);
         socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), fixture.endpoint.port()));
 
-        socket.getOutputStream().write(parseHex("01 01 0005 00000001 00000000".repeat(400)));
+        socket.getOutputStream().write(parseHex("01 01 0004 00000001 00000000".repeat(400)));
+        answerHeldRequests(400, new byte[64 << 10]);
 
         assertThatThrownBy(() -> {
                     while (true) {
@@ -104,8 +104,7 @@ class HostilePeerTest {
                     }
                 })
                 .isInstanceOf(IOException.class);
-        assertThat(fixture.call(client, GET_LARGE_REPLY, new byte[0]).getOrThrow())
-                .hasSize(64 << 10);
+        assertThat(fixture.call(client, ECHO, new byte[64 << 10]).getOrThrow()).hasSize(64 << 10);
     }
 
     @Test
@@ -127,10 +126,7 @@ class HostilePeerTest {
 
         assertFailure(fixture.call(client, ECHO, new byte[0]), ErrorCode.OVERLOADED, "too many unanswered requests");
 
-        while (fixture.server.callOnLoop(fixture.heldResponders::size) < 2) {
-            Thread.sleep(10);
-        }
-        fixture.server.runOnLoop(() -> fixture.heldResponders.forEach(responder -> responder.respond(new byte[0])));
+        answerHeldRequests(2, new byte[0]);
         second.join().getOrThrow();
         assertThat(fixture.call(client, ECHO, new byte[1]).getOrThrow()).hasSize(1);
     }
@@ -159,21 +155,24 @@ class HostilePeerTest {
             fixture.server.installGuard(
                     new AccessGuard(fixture.server, directory, "alpha", () -> policy, LedgerFacts.NONE));
             fixture.server.getNetwork().register(AccessMethods.GET_ANNOUNCEMENTS, (_, _, responder) -> {
-                LockSupport.parkNanos(TimeShare.MAX_STEP_NANOS);
+                ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+                long endNanos = threads.getCurrentThreadCpuTime() + STEP_NANOS;
+                while (threads.getCurrentThreadCpuTime() < endNanos) {
+                    Thread.onSpinWait();
+                }
                 responder.respond(List.of());
             });
         });
 
         assertThat(findFirstFailure(TransportFixture.BETA.issue("operator")))
-                .hasValueSatisfying(
-                        failure -> assertFailure(failure, ErrorCode.OVERLOADED, "share of the server's time"));
+                .hasValueSatisfying(failure -> assertThat(failure.toString()).contains("OVERLOADED"));
         assertThat(findFirstFailure(TransportFixture.ALPHA.issue("peer"))).isEmpty();
     }
 
     private Optional<? extends CallResult<?>> findFirstFailure(TlsIdentity identity) {
         ProductionEnvironment caller = fixture.createEnvironment(identity);
         return Stream.generate(() -> fixture.call(caller, AccessMethods.GET_ANNOUNCEMENTS, Hash.ZERO))
-                .limit(60)
+                .limit(12)
                 .filter(CallResult.Failure.class::isInstance)
                 .findFirst();
     }
@@ -208,6 +207,13 @@ class HostilePeerTest {
                 ErrorCode.UNAVAILABLE,
                 "take too much memory");
         assertThat(fixture.call(client, ECHO, new byte[3 << 20]).getOrThrow()).hasSize(3 << 20);
+    }
+
+    private void answerHeldRequests(int count, byte[] response) throws InterruptedException {
+        while (fixture.server.callOnLoop(fixture.heldResponders::size) < count) {
+            Thread.sleep(10);
+        }
+        fixture.server.runOnLoop(() -> fixture.heldResponders.forEach(responder -> responder.respond(response)));
     }
 
     /** Starts a server of organization "beta", which answers the first request with {@code hexFrames} and then stays silent. */

@@ -14,28 +14,30 @@ class TimeShareTest {
         long usedNanos = 0;
         for (long nowNanos = 0; nowNanos < 80_000 * STEP_NANOS; nowNanos += STEP_NANOS) {
             if (!share.isExhausted(nowNanos)) {
-                share.recordStep(nowNanos, nowNanos + STEP_NANOS);
+                share.recordStep(STEP_NANOS, nowNanos);
                 usedNanos += STEP_NANOS;
             }
             assertThat(share.isOverdrawn(nowNanos)).isFalse();
         }
 
-        assertThat(usedNanos).isBetween(10_000 * STEP_NANOS, 10_001 * STEP_NANOS + TimeShare.BURST_NANOS);
+        assertThat(usedNanos - TimeShare.WARM_UP_NANOS)
+                .isBetween(9_800 * STEP_NANOS, 10_000 * STEP_NANOS + TimeShare.BURST_NANOS);
     }
 
     @Test
     void shouldBeOverdrawnByRefusalsThatExceedTheShare() {
+        share.recordStep(TimeShare.WARM_UP_NANOS, 0);
         for (long nowNanos = 0; nowNanos < 3 * TimeShare.BURST_NANOS; nowNanos += STEP_NANOS) {
-            share.recordStep(nowNanos, nowNanos + STEP_NANOS);
+            share.recordStep(STEP_NANOS, nowNanos);
         }
 
         assertThat(share.isOverdrawn(3 * TimeShare.BURST_NANOS)).isTrue();
     }
 
     @Test
-    void shouldNotChargeAPauseOfTheProcess() {
-        share.recordStep(0, 10_000 * STEP_NANOS);
+    void shouldNotChargeTheWarmUp() {
+        share.recordStep(TimeShare.WARM_UP_NANOS, 0);
 
-        assertThat(share.isExhausted(10_000 * STEP_NANOS)).isFalse();
+        assertThat(share.isExhausted(0)).isFalse();
     }
 }

@@ -231,8 +231,10 @@ class VotingTest extends OperatorFixture {
         simulation.runUntil(() -> !outcomes.isEmpty(), TIMEOUT);
         List<Payment> repeated = Collections.nCopies(64, payments.createPayment(payments.createLock(), 0, 1));
         for (int index = 0; index < 300; index++) {
+            // The small requests take the space that the large ones leave.
             new GuarantorClient(simulation.addClientMachine("flooder-" + index).boot(), operator.getDirectory())
-                    .requestVotes(operator.getOperatorKey(), repeated, TIMEOUT, _ -> {});
+                    .requestVotes(
+                            operator.getOperatorKey(), repeated.subList(0, index < 40 ? 64 : 1), TIMEOUT, _ -> {});
         }
         simulation.runFor(Duration.ofMillis(20));
 
