@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.VoteOutcome;
@@ -20,7 +18,6 @@ import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.OwnerMethods;
-import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
 
@@ -34,7 +31,7 @@ class WalletRestrictionTest {
         shop.ledger.submitOperation(
                 new Operation.SetComplianceKey(complianceKey.getPublicKey()), shop.testbed.issuerKey);
         shop.runBatches(2);
-        device = shop.createWallet(Shop.MANUAL).fundLocks(1_000);
+        device = shop.createWallet(Shop.MANUAL.withTopUpThreshold(2_000)).fundLocks(1_000);
     }
 
     @Test
@@ -58,19 +55,18 @@ class WalletRestrictionTest {
 
     @Test
     void walletThatIsUnfrozenInTheBatchOfItsFreezeLocksAboveTheRecalledHeights() {
+        shop.ledger.issueFunds(device.key.getPublicKey(), 500);
+        shop.ledger.awaitConfirmed(setFrozen(false));
         long height = setFrozen(true);
         assertThat(setFrozen(false)).isEqualTo(height);
-        Set<Hash> lockIds = new HashSet<>();
 
-        device.awaitBalance(
-                balance -> {
-                    balance.locks().forEach(lock -> lockIds.add(lock.lockId()));
-                    return lockIds.size() > 1 && balance.spendable() == 1_000;
-                },
-                Duration.ofSeconds(20));
+        shop.ledger.awaitConfirmed(height);
+        assertThat(shop.await(device.wallet.synchronize()).account()).isEqualTo(500);
+        shop.ledger.awaitConfirmed(height + 1);
+        assertThat(shop.await(device.wallet.synchronize()).account()).isZero();
 
-        assertThat(lockIds).hasSize(2);
-        device.payAccepted(1_000);
+        device.awaitBalance(balance -> balance.spendable() == 1_500, Duration.ofSeconds(20));
+        device.payAccepted(1_500);
     }
 
     @Test
