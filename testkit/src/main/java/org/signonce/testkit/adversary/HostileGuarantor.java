@@ -38,6 +38,8 @@ import org.signonce.testkit.adversary.RawFrames.Frame;
 public final class HostileGuarantor implements AutoCloseable {
     private static final int PORT_COUNT = 128;
     private static final long MAX_HOLD_MILLIS = 300;
+    /** A gateway that knows no other port could send no further request meanwhile. */
+    private static final int PARTIAL_FRAME_SECONDS = 8;
 
     private final NetworkId networkId;
     private final SigningKey operatorKey;
@@ -97,7 +99,7 @@ public final class HostileGuarantor implements AutoCloseable {
                 hasStartedFrame = answerFrame(RawFrames.readFrame(input), output);
             }
             // The input keeps the client from closing the connection as silent.
-            while (true) {
+            for (int second = 0; second < PARTIAL_FRAME_SECONDS; second++) {
                 Thread.sleep(1_000);
                 output.write(0);
             }
