@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cli.common.CommandExecution;
 import org.signonce.cli.common.ExitCode;
 import org.signonce.client.Bank;
 import org.signonce.client.bank.RedemptionPage;
@@ -54,6 +55,7 @@ final class RedemptionsCommand implements Callable<Integer> {
                 throw new IllegalArgumentException("--write and --cursor-file must differ, got " + file);
             }
             KeyFiles.requireNoSecret(cursorFile);
+            CommandExecution.lockCursorFile(cursorFile);
             cursor = Files.exists(cursorFile) ? readCursor(cursorFile) : "";
         }
         NetworkParameters parameters = options.network.readNetwork().parameters();

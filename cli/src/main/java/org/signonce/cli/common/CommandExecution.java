@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -41,6 +42,15 @@ public final class CommandExecution implements AutoCloseable {
                     "nothing was changed, because %s is still running in %s; wait for its result"
                             .formatted(holder, directory));
         }
+    }
+
+    /** Like {@link #acquireLock}. Two runs that read one cursor would both list what follows it. */
+    public static void lockCursorFile(Path cursorFile) throws IOException {
+        Path path = Files.exists(cursorFile) ? cursorFile.toRealPath() : cursorFile.toAbsolutePath();
+        acquireLock(
+                Objects.requireNonNull(path.getParent(), "directory of the cursor file"),
+                "cursor " + path.getFileName(),
+                "a command with the cursor file " + path.getFileName());
     }
 
     /** Declares that the result of the operation that {@code file} identifies is written. The run deletes the file when it ends. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.signonce.cli.common.CommandExecution;
 import org.signonce.cli.common.Output;
 import org.signonce.client.api.ApiClient;
 import org.signonce.cluster.KeyFiles;
@@ -48,6 +49,7 @@ final class FeedOptions {
         String path = feedPath + dates.formatQuery() + parameters + ApiClient.formatParameter("type", type);
         if (cursorFile != null) {
             KeyFiles.requireNoSecret(cursorFile);
+            CommandExecution.lockCursorFile(cursorFile);
         }
         String cursor = cursorFile != null && Files.exists(cursorFile)
                 ? AtomicFiles.readPublic(cursorFile).strip()
