@@ -51,7 +51,7 @@ export type GatewayConnections = {
 };
 
 /**
- * Chooses a client's gateways. Each gateway group serves one lane, which is an equal part of the key space. The client
+ * Chooses a client's gateways. Each gateway group of an acquirer serves one lane, which is an equal part of the key space. The client
  * keeps the nearest member of every group, and a further member of two groups as standbys, which forward a payment to its
  * lane within their own site. It uses further gateways only while all kept ones fail. With a single group, the members
  * that are equally near divide the key space.
@@ -60,6 +60,8 @@ export class GatewayRouter {
   readonly #groups: Endpoint[][];
   readonly #links: Link[];
   readonly #linksByGroup: Link[][];
+  /** The groups of one acquirer, in the order of their lanes. */
+  readonly #laneGroups: Link[][];
   /** The members of each are in a random order. */
   readonly #standbyGroups: Link[][];
   /** Spreads clients evenly over gateways that are equally near. */
@@ -95,7 +97,14 @@ export class GatewayRouter {
       })),
     );
     this.#links = this.#linksByGroup.flat();
-    this.#standbyGroups = shuffle(this.#linksByGroup).slice(0, STANDBY_COUNT).map(shuffle);
+    const getAcquirer = (links: Link[] | undefined) => links?.[0]?.endpoint.organization;
+    const laneAcquirer = getAcquirer(shuffle(this.#linksByGroup)[0]);
+    this.#laneGroups = this.#linksByGroup.filter((links) => getAcquirer(links) === laneAcquirer);
+    // A client that may use several acquirers prefers standbys of another one than that of its lanes.
+    this.#standbyGroups = shuffle(this.#linksByGroup)
+      .sort((first, second) => Number(this.#laneGroups.includes(first)) - Number(this.#laneGroups.includes(second)))
+      .slice(0, STANDBY_COUNT)
+      .map(shuffle);
     this.#orderLinks();
   }
 
@@ -295,7 +304,7 @@ export class GatewayRouter {
     const hasOneGroup = this.#groups.length === 1;
     this.#laneLinks = hasOneGroup
       ? listNearLinks(this.#links)
-      : this.#linksByGroup.map((members) => this.#selectLaneLink(members));
+      : this.#laneGroups.map((members) => this.#selectLaneLink(members));
     const others = rotateLeft(this.#links, Math.floor(this.#selectionOffset * this.#links.length))
       .filter((link) => !this.#laneLinks.includes(link))
       .sort((first, second) => first.roundTripMillis - second.roundTripMillis);

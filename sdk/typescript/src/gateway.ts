@@ -207,7 +207,7 @@ export function parseCredential(apiKey: string): Credential {
 }
 
 export type GatewayOptions = {
-  /** The organization whose gateways to use. A terminal needs it if the network has several. A wallet's default is the first. */
+  /** The organization whose gateways to use. A terminal needs it if the network has several. A wallet's default is all. */
   acquirer?: string;
   /** The usual silence after which a payment also goes to a second gateway. Default: 150. */
   hedgeDelayMillis?: number;

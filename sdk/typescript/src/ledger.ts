@@ -536,16 +536,10 @@ export class Ledger {
     return getOnlyElement(receipt.decisions);
   }
 
-  async getTimeMillis(timeoutMillis?: number): Promise<bigint> {
+  async getTimeMillis(timeoutMillis?: number, partition = this.#network.getRegistryPartition()): Promise<bigint> {
     const { networkId, genesisTimeMillis, batchIntervalMillis } = this.#network;
     const nonce = generateHex(32);
-    const { height, signature } = await this.#call(
-      this.#network.getRegistryPartition(),
-      METHODS.getTime,
-      nonce,
-      0,
-      timeoutMillis,
-    );
+    const { height, signature } = await this.#call(partition, METHODS.getTime, nonce, 0, timeoutMillis);
     this.#requireSignature(computeHash(networkId, "ledger/time", nonce, encode(varint, height)), signature);
     return genesisTimeMillis + height * batchIntervalMillis;
   }
@@ -710,25 +704,28 @@ export class Ledger {
     return details;
   }
 
-  /** Returns all committees, including those registered after genesis, and evidence against each convicted operator. */
-  getRegistry(timeoutMillis?: number) {
-    return this.#call(this.#network.getRegistryPartition(), METHODS.getRegistry, undefined, 0, timeoutMillis);
+  /**
+   * Returns all committees, including those registered after genesis, and evidence against each convicted operator. A partition other
+   * than the default one shows a change from the end of its batch.
+   */
+  getRegistry(timeoutMillis?: number, partition = this.#network.getRegistryPartition()) {
+    return this.#call(partition, METHODS.getRegistry, undefined, 0, timeoutMillis);
   }
 
   /** Returns the amount of the largest new lock. */
-  getMaxLockAmount(timeoutMillis = this.#timeoutMillis): Promise<bigint> {
-    return this.#call(this.#network.getRegistryPartition(), METHODS.getLockLimit, undefined, 0, timeoutMillis);
+  getMaxLockAmount(
+    timeoutMillis = this.#timeoutMillis,
+    partition = this.#network.getRegistryPartition(),
+  ): Promise<bigint> {
+    return this.#call(partition, METHODS.getLockLimit, undefined, 0, timeoutMillis);
   }
 
   /** Returns the current addresses, CA and revocations of each operator that has changed them. */
-  async getAnnouncedOperators(timeoutMillis?: number): Promise<OperatorRecord[]> {
-    const announcements = await this.#call(
-      this.#network.getRegistryPartition(),
-      METHODS.getAnnouncements,
-      "00".repeat(32),
-      0,
-      timeoutMillis,
-    );
+  async getAnnouncedOperators(
+    timeoutMillis?: number,
+    partition = this.#network.getRegistryPartition(),
+  ): Promise<OperatorRecord[]> {
+    const announcements = await this.#call(partition, METHODS.getAnnouncements, "00".repeat(32), 0, timeoutMillis);
     return announcements.map(({ operator, revokedNames }) => ({ ...operator, revokedNames }));
   }
 

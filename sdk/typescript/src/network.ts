@@ -142,9 +142,9 @@ export class Network implements TrustAnchors {
     return acquirers[0];
   }
 
-  /** Returns the gateway groups of `acquirer`, by default the organization of the first group. */
-  getGatewayGroups(acquirer = this.#gatewayGroups[0]?.[0]?.organization): Endpoint[][] {
-    const groups = this.#gatewayGroups.filter((members) => members[0]?.organization === acquirer);
+  /** Returns the gateway groups of `acquirer`, by default those of all acquirers. */
+  getGatewayGroups(acquirer?: string): Endpoint[][] {
+    const groups = this.#gatewayGroups.filter(([first]) => acquirer === undefined || first?.organization === acquirer);
     if (groups.length === 0) throw new RangeError(`acquirer=${acquirer} has no gateway group`);
     return groups;
   }

@@ -11,6 +11,15 @@ import type { CommitteePenalty } from "./wallet-state.js";
 const GRACE_PERIOD_MILLIS = 1_000;
 /** Exceeds any number of convictions. */
 const RETIRED_PENALTY = 1_000;
+/** Between that of a retired committee and that of one that cannot certify. */
+const SILENT_PENALTY = 1_500;
+
+/** The stored penalties also keep the silence of a committee through a restart. */
+export function listSilentCommitteeIds(penalties: readonly CommitteePenalty[]): number[] {
+  return penalties
+    .filter(({ penalty }) => penalty >= SILENT_PENALTY && penalty < 2 * RETIRED_PENALTY)
+    .map(({ committeeId }) => committeeId);
+}
 
 /** The committees of one registry: which are fit to guard funds, and what their unconvicted members answer. */
 export class Committees {
@@ -19,6 +28,10 @@ export class Committees {
   constructor(
     readonly registry: Registry,
     readonly guarantors: GuarantorClient,
+    /** The committees whose shard of `walletOwner` has not answered its last query with a quorum. */
+    private readonly silentIds: Set<number>,
+    private readonly walletOwner: Hex,
+    private readonly storePenalties: () => Promise<void>,
   ) {
     this.#convicted = new Set(
       registry.convictions.map((evidence) => verifyEvidence(guarantors.network, evidence)?.operator),
@@ -29,6 +42,13 @@ export class Committees {
     const committee = this.registry.committees.find(({ id }) => id === committeeId);
     if (committee === undefined) throw new CallError("UNAVAILABLE", `the registry lacks committeeId=${committeeId}`);
     return committee;
+  }
+
+  /** Returns the committees that take new locks. */
+  listOpenCommittees(): Committee[] {
+    return this.registry.committees.filter(
+      (committee) => !this.registry.retiredIds.includes(committee.id) && this.#canCertify(committee),
+    );
   }
 
   /**
@@ -43,9 +63,7 @@ export class Committees {
   ): Promise<Committee | undefined> {
     const computeRank = (committee: Committee) =>
       (this.#isCompromised(committee) ? 1_000 : 0) + this.#countConvictions(committee);
-    const open = this.registry.committees.filter(
-      (committee) => !this.registry.retiredIds.includes(committee.id) && this.#canCertify(committee),
-    );
+    const open = this.listOpenCommittees();
     const keyHash = Number(computeKeyHash(this.guarantors.network.networkId, owner));
     for (const rank of [...new Set(open.map(computeRank))].sort((a, b) => a - b)) {
       const equals = open.filter((committee) => computeRank(committee) === rank);
@@ -59,11 +77,14 @@ export class Committees {
 
   /**
    * Returns the positive penalties. Convictions cost spare votes, a retired committee may be below the gateways' floor,
-   * and one that cannot certify is always refused.
+   * a silent one is probably still down, and one that cannot certify is always refused.
    */
   computePenalties(): CommitteePenalty[] {
     return this.registry.committees.flatMap((committee) => {
-      const closurePenalty = this.registry.retiredIds.includes(committee.id) ? RETIRED_PENALTY : 0;
+      const retirementPenalty = this.registry.retiredIds.includes(committee.id) ? RETIRED_PENALTY : 0;
+      const closurePenalty = this.silentIds.has(committee.id)
+        ? SILENT_PENALTY + retirementPenalty / 4
+        : retirementPenalty;
       const penalty =
         this.#countConvictions(committee) + (this.#canCertify(committee) ? closurePenalty : 2 * RETIRED_PENALTY);
       return penalty > 0 ? [{ committeeId: committee.id, penalty }] : [];
@@ -104,6 +125,7 @@ export class Committees {
         (reports) => (reports.every(isKnown) ? 0 : GRACE_PERIOD_MILLIS),
       );
       const reports = results.filter((offsets) => offsets !== undefined);
+      await this.#recordQuorum(committee, owner, reports.length >= threshold);
       return lockIds.map((lockId, index) => {
         const offsets = reports.map((report) => report[index] as bigint).sort((a, b) => Number(b - a));
         const rank = isRestored(lockId) ? Math.min(maxRank, offsets.length - (operators.length - threshold)) : maxRank;
@@ -117,7 +139,22 @@ export class Committees {
     const results = await this.#askMembers(committee, (operator) =>
       this.guarantors.getOffsets(operator, { committeeId: committee.id, owner }, []),
     );
-    return results.filter((result) => result !== undefined).length >= committee.threshold;
+    const hasQuorum = results.filter((result) => result !== undefined).length >= committee.threshold;
+    await this.#recordQuorum(committee, owner, hasQuorum);
+    return hasQuorum;
+  }
+
+  /** Runs in the background, so that a committee that stays down delays nothing. */
+  recheckSilentCommittees(): void {
+    for (const committee of this.registry.committees.filter(({ id }) => this.silentIds.has(id)))
+      this.#checkQuorum(committee, this.walletOwner).catch(() => {});
+  }
+
+  async #recordQuorum({ id }: Committee, owner: Hex, hasQuorum: boolean): Promise<void> {
+    if (owner !== this.walletOwner || this.silentIds.has(id) !== hasQuorum) return;
+    if (hasQuorum) this.silentIds.delete(id);
+    else this.silentIds.add(id);
+    await this.storePenalties();
   }
 
   /** Resolves when every member has answered or failed, or a grace period after k have answered. */

@@ -19,11 +19,12 @@ import { type Committee, type LockTerms, sumAmounts } from "./objects.js";
 import { isRestricted } from "./owner-status.js";
 import type { Signer } from "./signer.js";
 import { TaskQueues } from "./task-queues.js";
-import { CallError } from "./transport.js";
+import { CallError, type Endpoint } from "./transport.js";
 import { ArrivalReader } from "./wallet-arrivals.js";
 import { type Balance, computeBalance, listDeferredPayments, type Wait } from "./wallet-balance.js";
-import { Committees } from "./wallet-committees.js";
+import { Committees, listSilentCommitteeIds } from "./wallet-committees.js";
 import { WalletError } from "./wallet-error.js";
+import { PartitionMonitor } from "./wallet-partitions.js";
 import { listSpendableRanges, sumRanges } from "./wallet-selection.js";
 import { getMaximum, getMinimum, type WalletState } from "./wallet-state.js";
 
@@ -55,6 +56,7 @@ export class WalletContext {
   readonly ledger: Ledger;
   readonly gateways: GatewayClient;
   readonly arrivals: ArrivalReader;
+  readonly partitions: PartitionMonitor;
   readonly usesWalletApi: boolean;
   readonly maxConsentMillis: number;
   readonly isOnlyCopy: boolean;
@@ -65,6 +67,10 @@ export class WalletContext {
   maxLockAmount = NO_LOCK_LIMIT;
   /** The committees of the registry that was read last. */
   knownCommittees: readonly Committee[];
+  /** Whether the last synchronization has left out a ledger partition, which may hold a lock that the wallet does not know. */
+  hasSkippedPartition = false;
+  /** The committees that have not answered their last query with a quorum. */
+  readonly #silentCommitteeIds: Set<number>;
   readonly #guarantors: GuarantorClient;
   readonly #releaseDelayMillis: number;
   readonly #openedMillis = performance.now();
@@ -83,6 +89,8 @@ export class WalletContext {
     this.ledger = new Ledger(network, { ...options, transport, readerKey: signer });
     this.gateways = new GatewayClient(network, transport, options);
     this.arrivals = new ArrivalReader(network, this.ledger, state, this.owner);
+    this.partitions = new PartitionMonitor(network, this.ledger, this.owner);
+    this.#silentCommitteeIds = new Set(listSilentCommitteeIds(state.getSummary().committeePenalties));
     this.#releaseDelayMillis = options.releaseDelayMillis ?? 7_000;
     if (!(this.#releaseDelayMillis > 0))
       throw new RangeError(`releaseDelayMillis must be positive, got ${options.releaseDelayMillis}`);
@@ -172,11 +180,25 @@ export class WalletContext {
     return { body, signature: await this.signer.sign(computeOperationId(this.network.networkId, body)) };
   }
 
-  async readCommittees(timeoutMillis?: number): Promise<Committees> {
+  /** Decides the wallet's fundings, and tells its time. */
+  get accountPartition(): Endpoint {
+    return this.network.getAccountPartition(this.owner);
+  }
+
+  /** Returns one that decides the wallet's spends. The registry's partition comes last, because it alone shows a new committee at once. */
+  #selectSpendPartition(): Endpoint {
+    const partitions = [...this.state.locks.entries.values()]
+      .map(({ lock }) => this.network.getOwnerPartition(lock.terms))
+      .filter((partition) => partition !== this.network.getRegistryPartition() && !this.partitions.isSilent(partition));
+    return partitions[0] ?? this.accountPartition;
+  }
+
+  /** A new lock's committee must be open in the `partition` that decides on it. */
+  async readCommittees(timeoutMillis?: number, partition = this.#selectSpendPartition()): Promise<Committees> {
     const { ledger, state } = this;
     const [listed, announced] = await Promise.all([
-      ledger.getRegistry(timeoutMillis),
-      ledger.getAnnouncedOperators(timeoutMillis),
+      ledger.getRegistry(timeoutMillis, partition),
+      ledger.getAnnouncedOperators(timeoutMillis, partition),
     ]);
     const registry = { ...listed, operators: [...listed.operators, ...announced] };
     const revocations = announced.flatMap(({ key, revokedNames = [] }) => state.revocations.update(key, revokedNames));
@@ -190,7 +212,7 @@ export class WalletContext {
   }
 
   async readLockLimit(): Promise<void> {
-    this.maxLockAmount = await this.ledger.getMaxLockAmount();
+    this.maxLockAmount = await this.ledger.getMaxLockAmount(undefined, this.accountPartition);
   }
 
   /** Returns the registry that was read last, or the committees of the network file. */
@@ -208,11 +230,25 @@ export class WalletContext {
       })),
     );
     this.knownCommittees = registry.committees;
-    return new Committees(registry, this.#guarantors);
+    const committees: Committees = new Committees(
+      registry,
+      this.#guarantors,
+      this.#silentCommitteeIds,
+      this.owner,
+      () => this.state.write(this.state.updateSummary({ committeePenalties: committees.computePenalties() })),
+    );
+    return committees;
   }
 
-  async chooseTerms(owner: Hex, needsNoCheck: (committee: Committee) => boolean): Promise<LockTerms> {
-    return this.createTerms(owner, await this.requireCommittee(await this.readCommittees(), owner, needsNoCheck));
+  async chooseTerms(
+    owner: Hex,
+    needsNoCheck: (committee: Committee) => boolean,
+    partition?: Endpoint,
+  ): Promise<LockTerms> {
+    return this.createTerms(
+      owner,
+      await this.requireCommittee(await this.readCommittees(undefined, partition), owner, needsNoCheck),
+    );
   }
 
   /** A transfer is also signed while the ledger is down, so without a prompt answer this returns the stored registry and an estimate. */
@@ -220,7 +256,10 @@ export class WalletContext {
     const stored = this.state.registries.entries.get(REGISTRY_KEY);
     const timeoutMillis = stored && REGISTRY_TIMEOUT_MILLIS;
     try {
-      return [await this.readCommittees(timeoutMillis), await this.ledger.getTimeMillis(timeoutMillis)];
+      return [
+        await this.readCommittees(timeoutMillis),
+        await this.ledger.getTimeMillis(timeoutMillis, this.accountPartition),
+      ];
     } catch (error) {
       if (!(error instanceof CallError && error.retryable) || stored === undefined) throw error;
       return [this.#applyRegistry(stored), this.state.clock.estimateWithoutWallClock()];
@@ -250,7 +289,9 @@ export class WalletContext {
   }
 
   async createTerms(owner: Hex, { id: committeeId }: Committee, timeMillis?: bigint): Promise<LockTerms> {
-    const fallbackTimeMillis = (timeMillis ?? (await this.ledger.getTimeMillis())) + this.network.lockLifetimeMillis;
+    const fallbackTimeMillis =
+      (timeMillis ?? (await this.ledger.getTimeMillis(undefined, this.accountPartition))) +
+      this.network.lockLifetimeMillis;
     return { owner, committeeId, fallbackTimeMillis };
   }
 }

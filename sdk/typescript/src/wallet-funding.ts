@@ -202,7 +202,10 @@ export class LockFunder {
   ): Promise<SignedOperation> {
     const { context } = this;
     const { network, state } = context;
-    const [terms] = await Promise.all([context.chooseTerms(context.owner, () => false), context.readLockLimit()]);
+    const [terms] = await Promise.all([
+      context.chooseTerms(context.owner, () => false, context.accountPartition),
+      context.readLockLimit(),
+    ]);
     if (amount > this.#getMaxAmount()) {
       throw new WalletError(
         "invalid_terms",

@@ -9,8 +9,9 @@ import {
   sumIntervals,
 } from "./ledger.js";
 import type { Network } from "./network.js";
-import { computeLockId, computeSpendId, type Spend, sumAmounts } from "./objects.js";
+import { type Committee, computeLockId, computeSpendId, type Spend, sumAmounts } from "./objects.js";
 import type { Change } from "./store.js";
+import { CallError } from "./transport.js";
 import { verifyLockProof } from "./verifier.js";
 import { sumUnspentCoins } from "./wallet-balance.js";
 import { computeRecoveryDelayMillis } from "./wallet-clock.js";
@@ -57,6 +58,9 @@ export class Refresh {
   /** Locks in which another device may have signed coins above the wallet's offset. */
   readonly #suspectLockIds = new Set<Hex>();
 
+  /** The committees whose partition is down. The first reading skips none, because only it can tell a restored lock from a received one. */
+  readonly #skippedIds: Set<number>;
+
   readonly network: Network;
   readonly ledger: Ledger;
   readonly state: WalletState;
@@ -67,6 +71,11 @@ export class Refresh {
     readonly committees: Committees,
   ) {
     ({ network: this.network, ledger: this.ledger, state: this.state, owner: this.owner } = context);
+    const isSkipped = (committeeId: number) =>
+      this.state.scans.entries.size > 0 &&
+      context.partitions.isSilent(this.network.getOwnerPartition({ committeeId, owner: this.owner }));
+    this.#skippedIds = new Set(committees.registry.committees.map(({ id }) => id).filter(isSkipped));
+    context.hasSkippedPartition = this.#skippedIds.size > 0;
   }
 
   /**
@@ -77,7 +86,7 @@ export class Refresh {
   async run(remainingAttempts = MAX_READ_ATTEMPTS): Promise<Reading> {
     const { state, ledger } = this;
     const [timeMillis, totalOwed, restriction, lockRestriction] = await Promise.all([
-      ledger.getTimeMillis(),
+      ledger.getTimeMillis(undefined, this.context.accountPartition),
       ledger.getOwedAmount(this.owner),
       ledger.getRestriction(this.owner),
       ledger.getLockRestriction(this.owner),
@@ -93,14 +102,14 @@ export class Refresh {
     const account = await ledger.getAccountDetails(this.owner);
     const fundsByCommittee = new Map(
       await Promise.all(
-        this.committees.registry.committees.map(
-          async ({ id }) => [id, await this.context.arrivals.readFunds(id)] as const,
-        ),
+        this.#listCommittees().map(async ({ id }) => [id, await this.context.arrivals.readFunds(id)] as const),
       ),
     );
     const returnedAmount = [...fundsByCommittee.values()].reduce((sum, funds) => sum + funds.returnBalance, 0n);
     const statuses = await this.#fetchLocks();
-    const records = [...state.payments.entries].filter(([, record]) => record.state !== "resolved");
+    const records = [...state.payments.entries].filter(
+      ([, record]) => record.state !== "resolved" && !this.#skippedIds.has(getSpend(record).committeeId),
+    );
     const details = await ledger.getSpendDetails(records.map(([, record]) => getSpend(record)));
     if (remainingAttempts > 1 && (await this.#haveReturnsChanged(statuses, fundsByCommittee))) {
       return this.run(remainingAttempts - 1);
@@ -151,6 +160,7 @@ export class Refresh {
     for (const key of state.releaseTimers.keys()) {
       if (!state.payments.entries.has(key) && !state.locks.entries.has(key)) state.releaseTimers.delete(key);
     }
+    this.#requireOwnPartitions();
     return {
       creditedHeight: account.creditedHeight,
       statuses,
@@ -158,6 +168,26 @@ export class Refresh {
       certifiedKeys: new Set(spends.flatMap(({ key, details }) => (details.certificate ? key : []))),
       voidedKeys: new Set(spends.flatMap(({ key, details }) => (details.reversal ? key : []))),
     };
+  }
+
+  #listCommittees(): Committee[] {
+    return this.committees.registry.committees.filter(({ id }) => !this.#skippedIds.has(id));
+  }
+
+  /** The other partitions' money can pay by now, but the balance is not current if a skipped one holds some too. */
+  #requireOwnPartitions(): void {
+    const { locks, payments } = this.state;
+    const committeeId = [
+      ...[...locks.entries.values()].map(({ lock }) => lock.terms.committeeId),
+      ...[...payments.entries.values()].flatMap((record) =>
+        record.state === "resolved" ? [] : getSpend(record).committeeId,
+      ),
+    ].find((id) => this.#skippedIds.has(id));
+    if (committeeId !== undefined)
+      throw new CallError(
+        "UNAVAILABLE",
+        `the ledger partition of this wallet's locks in committeeId=${committeeId} does not answer`,
+      );
   }
 
   /** Coins that have left a lock since the last reading may have reached the return balance after `earlierFunds`. */
@@ -176,11 +206,14 @@ export class Refresh {
 
   /** A held lock is absent from the listing if it is closed, or if the batch that creates it has not ended. */
   async #fetchLocks(): Promise<LockStatus[]> {
-    const { committees } = this.committees.registry;
+    const committees = this.#listCommittees();
     const statuses = (await Promise.all(committees.map(({ id }) => this.ledger.getOwnerLocks(id, this.owner)))).flat();
     const listedIds = new Set(statuses.map(({ lock }) => computeLockId(this.network.networkId, lock)));
     for (const [lockId, { lock }] of [...this.state.locks.entries]) {
-      const status = listedIds.has(lockId) ? undefined : await this.ledger.getLock(lock.terms, lockId);
+      const status =
+        listedIds.has(lockId) || this.#skippedIds.has(lock.terms.committeeId)
+          ? undefined
+          : await this.ledger.getLock(lock.terms, lockId);
       if (status !== undefined) statuses.push(status);
     }
     await this.context.arrivals.readRemainingProofs(statuses.map(({ lock }) => lock));

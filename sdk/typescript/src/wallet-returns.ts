@@ -1,5 +1,5 @@
 import { computeOperationId, type Funds, splitAmount } from "./ledger.js";
-import { computeLockId } from "./objects.js";
+import { type Committee, computeLockId } from "./objects.js";
 import type { Committees } from "./wallet-committees.js";
 import type { WalletContext } from "./wallet-context.js";
 import { getMinimum } from "./wallet-state.js";
@@ -21,6 +21,24 @@ export async function collectReturns(
   }
 }
 
+/** No quorum certifies the move of a return, so its own committee is checked too, unless there is no other choice. */
+async function findTarget(
+  context: WalletContext,
+  committees: Committees,
+  sourceId: number,
+): Promise<Committee | undefined> {
+  const openCommittees = committees.listOpenCommittees();
+  const source = openCommittees.find(({ id }) => id === sourceId);
+  if (source !== undefined && openCommittees.length === 1) return source;
+  return (
+    (await committees.findCommittee(
+      context.owner,
+      () => false,
+      ({ id }) => context.sumSpendableIn(id),
+    )) ?? source
+  );
+}
+
 /** Moves each return balance into locks, and returns whether any has moved. */
 export async function lockReturns(
   context: WalletContext,
@@ -36,11 +54,7 @@ export async function lockReturns(
     })),
   );
   for (const { committeeId, amount } of moves) {
-    const target = await committees.findCommittee(
-      context.owner,
-      ({ id }) => id === committeeId,
-      ({ id }) => context.sumSpendableIn(id),
-    );
+    const target = await findTarget(context, committees, committeeId);
     if (target === undefined) continue;
     const payee = { kind: "lock", terms: await context.createTerms(context.owner, target) } as const;
     const move = await context.signOperation({ kind: "moveReturns", committeeId, payee, amount });

@@ -240,7 +240,10 @@ export class Wallet {
     const context = this.#context;
     return context.runLedgerTask(async () => {
       await this.#funder.submitPending();
+      // The probes come first, so that the registry is not read from a partition that is down.
+      await context.partitions.probePartitions(context.knownCommittees);
       const [committees] = await Promise.all([context.readCommittees(), context.readLockLimit()]);
+      committees.recheckSilentCommittees();
       const refresh = () => new Refresh(context, committees).run();
       let reading = await refresh();
       if (await releaseOverdueCoins(context, reading)) reading = await refresh();

@@ -69,6 +69,24 @@ test("each of 8 lanes uses its near gateway, and two standbys in other sites sta
   assert.equal(openPorts.size, 10);
 });
 
+test("a client without an acquirer tries each acquirer within its first attempts", (context) => {
+  const gateway_groups = ["test", "test", "other"].map((organization, group) => ({
+    members: [0, 1, 2].map((site) => `${organization}@127.0.0.1:${3 * group + site}`),
+  }));
+  const organizations = [...NETWORK_FILE.organizations, { name: "other", ca_certificate: "unused" }];
+  const network = new Network({ ...NETWORK_FILE, organizations, gateway_groups });
+  // Each router draws its lanes and standbys.
+  for (let routerIndex = 0; routerIndex < 50; routerIndex++) {
+    const router = new GatewayRouter(network, undefined, { sendProbe: async () => {}, closeIdleConnection() {} });
+    context.after(() => router.stop());
+    const subject = { committeeId: 0, owner: routerIndex.toString(16).padStart(64, "0") };
+    const attempted: Endpoint[] = [];
+    while (attempted.length < 4) attempted.push(router.selectAmongAll(subject, attempted));
+
+    assert.deepEqual(new Set(attempted.map(({ organization }) => organization)), new Set(["test", "other"]));
+  }
+});
+
 test("another site takes the traffic until the near gateway is back and warm", async (context) => {
   const { router, errorsByPort } = await connectToThreeSites(context, 1);
   assert.deepEqual(getSelectedPorts(router), new Set([1]));

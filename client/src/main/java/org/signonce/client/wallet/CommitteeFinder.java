@@ -27,6 +27,13 @@ final class CommitteeFinder {
         return findFirst(committees.rankCommittees(state, preferredId), owner, needsNoCheck);
     }
 
+    /** No quorum certifies the move of a return, so its own committee {@code sourceId} is checked too, unless there is no other choice. */
+    CompletableFuture<Optional<Integer>> findReturnCommittee(int sourceId) {
+        List<Integer> rankedIds = committees.rankCommittees(state, preferredId);
+        return findFirst(rankedIds, state.owner, _ -> rankedIds.equals(List.of(sourceId)))
+                .thenApply(found -> found.or(() -> Optional.of(sourceId).filter(rankedIds::contains)));
+    }
+
     /** Returns the best committee without asking its members. */
     Optional<Integer> findBestCommittee() {
         return committees.rankCommittees(state, preferredId).stream().findFirst();

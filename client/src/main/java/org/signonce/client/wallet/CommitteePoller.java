@@ -32,20 +32,24 @@ final class CommitteePoller {
     private final Environment environment;
     private final NetworkDirectory directory;
     private final GuarantorClient guarantors;
+    private final WalletStore store;
     private final WalletState state;
     private final CommitteeSelector committees;
+    private CompletableFuture<?> lastRecheck = CompletableFuture.completedFuture(null);
 
     CommitteePoller(
             Environment environment,
             NetworkDirectory directory,
             SigningKey ownerKey,
-            WalletState state,
+            WalletStore store,
             CommitteeSelector committees) {
         this.environment = environment;
         this.directory = directory;
         this.guarantors = new GuarantorClient(environment, directory);
-        this.state = state;
+        this.store = store;
+        this.state = store.state;
         this.committees = committees;
+        committees.restoreSilentIds(state.committeePenalties);
         guarantors.setOwner(
                 ownerKey, lockId -> Optional.ofNullable(state.locks.get(lockId)).map(held -> held.lock));
     }
@@ -78,7 +82,16 @@ final class CommitteePoller {
     CompletableFuture<Boolean> checkQuorum(Committee committee, PublicKey owner) {
         long partitionKey = PartitionKey.compute(state.networkId, committee.id(), owner);
         return askMembers(committee, _ -> Duration.ZERO, operator -> askOffsets(operator, partitionKey, List.of()))
-                .thenApply(results -> listValues(results).size() >= committee.threshold());
+                .thenApply(results -> recordAnswers(committee, owner, results).size() >= committee.threshold());
+    }
+
+    /** Runs in the background, so that a committee that stays down delays nothing. */
+    void recheckSilentCommittees() {
+        if (lastRecheck.isDone()) {
+            lastRecheck = Futures.collect(committees.listSilentCommittees().stream()
+                    .map(committee -> checkQuorum(committee, state.owner))
+                    .toList());
+        }
     }
 
     /** Returns the offsets of {@code locks} from each member that answers. */
@@ -93,7 +106,18 @@ final class CommitteePoller {
                         committee,
                         reports -> reports.stream().allMatch(isKnown) ? Duration.ZERO : GRACE_PERIOD,
                         operator -> askOffsets(operator, partitionKey, lockIds))
-                .thenApply(CommitteePoller::listValues);
+                .thenApply(results -> recordAnswers(committee, state.owner, results));
+    }
+
+    /** Returns the answers. Payments avoid a committee whose shard of the wallet's own key has no quorum. */
+    private <R> List<R> recordAnswers(Committee committee, PublicKey owner, List<Optional<R>> results) {
+        List<R> answers = listValues(results);
+        if (owner.equals(state.owner)
+                && committees.recordQuorum(committee.id(), answers.size() >= committee.threshold())) {
+            state.committeePenalties = committees.computePenalties();
+            store.saveCheckpoint();
+        }
+        return answers;
     }
 
     private CompletableFuture<CallResult<List<Long>>> askOffsets(

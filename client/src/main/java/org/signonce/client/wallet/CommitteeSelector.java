@@ -25,10 +25,16 @@ public final class CommitteeSelector {
     /** Exceeds any number of convictions. */
     private static final long RETIRED_PENALTY = 1_000;
 
+    /** Between that of a retired committee and that of one that cannot certify. */
+    private static final long SILENT_PENALTY = 1_500;
+
     private final Map<Integer, Committee> committees = new TreeMap<>();
 
     /** The registry also lists here the committees that are below the floor or lack a bond, which may change. */
     private final Set<Integer> retiredIds = new HashSet<>();
+
+    /** The committees that have not answered their last query with a quorum. */
+    private final Set<Integer> silentIds = new HashSet<>();
 
     private final Set<PublicKey> convictedOperators = new HashSet<>();
     private @Nullable RegistryDetails details;
@@ -79,18 +85,36 @@ public final class CommitteeSelector {
 
     /**
      * Returns the positive penalties, by committee ID. A payment prefers the lowest: convictions cost spare votes, a
-     * retired committee may be below the gateways' floor, and one that cannot certify is always refused.
+     * retired committee may be below the gateways' floor, a silent one is probably still down, and one that cannot certify is always refused.
      */
     Map<Integer, Long> computePenalties() {
         Map<Integer, Long> penalties = new TreeMap<>();
         for (int id : committees.keySet()) {
-            long closurePenalty = retiredIds.contains(id) ? RETIRED_PENALTY : 0;
+            long retirementPenalty = retiredIds.contains(id) ? RETIRED_PENALTY : 0;
+            long closurePenalty = silentIds.contains(id) ? SILENT_PENALTY + retirementPenalty / 4 : retirementPenalty;
             long penalty = countConvictions(id) + (canCertify(id) ? closurePenalty : 2 * RETIRED_PENALTY);
             if (penalty > 0) {
                 penalties.put(id, penalty);
             }
         }
         return penalties;
+    }
+
+    /** The stored result of {@link #computePenalties} also keeps the silence of a committee through a restart. */
+    void restoreSilentIds(Map<Integer, Long> penalties) {
+        penalties.forEach(
+                (id, penalty) -> recordQuorum(id, penalty < SILENT_PENALTY || penalty >= 2 * RETIRED_PENALTY));
+    }
+
+    /** Returns whether that has changed the penalties. */
+    boolean recordQuorum(int committeeId, boolean hasQuorum) {
+        return hasQuorum ? silentIds.remove(committeeId) : silentIds.add(committeeId);
+    }
+
+    List<Committee> listSilentCommittees() {
+        return committees.values().stream()
+                .filter(committee -> silentIds.contains(committee.id()))
+                .toList();
     }
 
     /** Returns the members whose votes receivers count. */

@@ -23,6 +23,7 @@ import org.signonce.protocol.api.ledger.RegistryDetails;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.rpc.CallResult;
 
 /** Brings a wallet's state up to date with the ledger. One refresh runs at a time. */
@@ -40,7 +41,11 @@ final class LedgerReader {
     private final CommitteePoller poller;
     private final RegistrySnapshot registrySnapshot;
     private final long[] owedAmountsByPartition;
+    private final PartitionMonitor partitions;
     private long sealedHeight;
+
+    /** The committees whose partition the last refresh has left out. */
+    private Set<Integer> skippedIds = Set.of();
 
     LedgerReader(WalletContext context, CommitteePoller poller, FundsWatcher watcher, LedgerAnswers answers) {
         this.environment = context.environment();
@@ -51,6 +56,7 @@ final class LedgerReader {
         this.poller = poller;
         this.watcher = watcher;
         this.answers = answers;
+        this.partitions = new PartitionMonitor(context);
         this.owedAmountsByPartition = new long[ledger.getRouting().getPartitionCount()];
         this.registrySnapshot = new RegistrySnapshot(environment.getStorage(), poller.getAnnouncements());
         registrySnapshot
@@ -60,6 +66,45 @@ final class LedgerReader {
 
     /** Reads the time first, so that the locks are at least as new as the time by which maintenance judges them. */
     CompletableFuture<Void> refresh() {
+        poller.recheckSilentCommittees();
+        return partitions.findUnreadableCommitteeIds().thenCompose(committeeIds -> {
+            skippedIds = committeeIds;
+            return readPartitions();
+        });
+    }
+
+    boolean hasSkippedPartition() {
+        return !skippedIds.isEmpty();
+    }
+
+    /** After a refresh, the other partitions' money can pay. But the balance is not current if a skipped one holds some too. */
+    void requireOwnPartitions() {
+        Stream.of(
+                        state.locks.values().stream().map(held -> held.lock.committeeId()),
+                        state.openSpends.values().stream().map(open -> open.spend.committeeId()),
+                        state.returnBalances.keySet().stream())
+                .flatMap(committeeIds -> committeeIds)
+                .filter(skippedIds::contains)
+                .findFirst()
+                .ifPresent(committeeId -> {
+                    throw new CallFailedException(
+                            ErrorCode.UNAVAILABLE,
+                            "the ledger partition of this wallet's locks in committeeId=%d does not answer"
+                                    .formatted(committeeId));
+                });
+    }
+
+    private Stream<HeldLock> streamReadableLocks() {
+        return state.locks.values().stream().filter(held -> !skippedIds.contains(held.lock.committeeId()));
+    }
+
+    private List<Integer> listReadableCommitteeIds() {
+        return committees.listCommitteeIds().stream()
+                .filter(id -> !skippedIds.contains(id))
+                .toList();
+    }
+
+    private CompletableFuture<Void> readPartitions() {
         int partition = selectPartition();
         CompletableFuture<Void> time = Futures.<PartitionStatus>call(callback -> ledger.getStatus(partition, callback))
                 .thenAccept(this::applyTime);
@@ -98,11 +143,13 @@ final class LedgerReader {
      */
     private CompletableFuture<Void> readFunds(int attemptNumber) {
         var account = Futures.<AccountDetails>call(callback -> ledger.getAccountDetails(state.owner, callback));
-        var funds = watcher.fetchFunds(committees.listCommitteeIds());
+        var funds = watcher.fetchFunds(listReadableCommitteeIds());
         return CompletableFuture.allOf(account, funds)
                 .thenCompose(_ -> fetchLocks())
                 .thenCompose(locks -> {
-                    List<OpenSpend> spends = List.copyOf(state.openSpends.values());
+                    List<OpenSpend> spends = state.openSpends.values().stream()
+                            .filter(open -> !skippedIds.contains(open.spend.committeeId()))
+                            .toList();
                     var details = Futures.<List<SpendDetails>>call(callback -> ledger.getSpendDetails(
                             spends.stream().map(open -> open.spend).toList(), callback));
                     var proofs = watcher.fetchProofs(
@@ -127,7 +174,7 @@ final class LedgerReader {
     }
 
     private CompletableFuture<Boolean> checkReturnsUnchanged(Map<Integer, Funds> earlier) {
-        List<Integer> committeeIds = state.locks.values().stream()
+        List<Integer> committeeIds = streamReadableLocks()
                 .filter(held -> held.nextOffset > held.settledRanges.getTotalLength())
                 .map(held -> held.lock.committeeId())
                 .distinct()
@@ -139,9 +186,13 @@ final class LedgerReader {
                                         .returnedTotal()));
     }
 
-    /** Updates the committees and returns the ledger time, or an estimate: a transfer does not depend on the ledger. */
+    /** Updates the committees and returns the ledger time, or an estimate: a transfer is also signed while the ledger is down. */
     CompletableFuture<Long> tryReadRegistryAndTime() {
-        int partition = selectPartition();
+        // The partition that decides a transfer must know its committee, and only partition 0 shows a new one at once.
+        int partition = streamReadableLocks()
+                .map(held -> ledger.getRouting().getLockPartition(held.lock.committeeId(), state.owner))
+                .max(Integer::compare)
+                .orElseGet(this::selectPartition);
         CompletableFuture<Long> timeMillis = new CompletableFuture<>();
         environment.schedule(
                 REGISTRY_TIMEOUT, () -> timeMillis.complete(store.clock.estimateWithoutWallClock(environment)));
@@ -160,7 +211,7 @@ final class LedgerReader {
 
     /** Prefers the partition of an unconfirmed lock, because partitions learn of a batch at different times. */
     private int selectPartition() {
-        return state.locks.values().stream()
+        return streamReadableLocks()
                 .filter(held -> held.proof == null)
                 .findFirst()
                 .map(held -> ledger.getRouting().getLockPartition(held.lock.committeeId(), state.owner))
@@ -206,14 +257,14 @@ final class LedgerReader {
 
     /** A held lock is absent from the listing if it is closed, or if the batch that creates it has not ended. */
     private CompletableFuture<List<LockStatus>> fetchLocks() {
-        List<CompletableFuture<List<LockStatus>>> listings = committees.listCommittees().stream()
-                .map(committee -> Futures.<List<LockStatus>>call(
-                        callback -> ledger.getLocks(committee.id(), state.owner, callback)))
+        List<CompletableFuture<List<LockStatus>>> listings = listReadableCommitteeIds().stream()
+                .map(committeeId ->
+                        Futures.<List<LockStatus>>call(callback -> ledger.getLocks(committeeId, state.owner, callback)))
                 .toList();
         return Futures.collect(listings).thenCompose(pages -> {
             List<LockStatus> listed = pages.stream().flatMap(List::stream).toList();
             Set<Lock> listedLocks = listed.stream().map(LockStatus::lock).collect(Collectors.toSet());
-            return Futures.collect(state.locks.values().stream()
+            return Futures.collect(streamReadableLocks()
                             .filter(held -> !listedLocks.contains(held.lock))
                             .map(this::fetchUnlistedLock)
                             .toList())

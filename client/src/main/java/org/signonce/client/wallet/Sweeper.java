@@ -105,7 +105,8 @@ record Sweeper(WalletContext context, WalletRefresher refresher, Maintenance mai
                 .thenCompose(earlierCount -> awaitCredits()
                         .thenCompose(_ -> refresher.refresh())
                         .thenCompose(_ -> fetchMovementCount())
-                        .thenApply(count -> count.equals(earlierCount) && sumFunds() == 0));
+                        .thenApply(count ->
+                                count.equals(earlierCount) && sumFunds() == 0 && !refresher.hasSkippedPartition()));
     }
 
     private CompletableFuture<Long> fetchMovementCount() {

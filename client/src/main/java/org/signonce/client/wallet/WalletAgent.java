@@ -63,7 +63,7 @@ public final class WalletAgent {
         signer = new SpendSigner(environment, store, key);
         requests = new RequestIndex(store, signer);
         var timer = new OverdueTimer(environment, store, config.releaseDelay(), parameters.batchIntervalMillis());
-        var poller = new CommitteePoller(environment, directory, key, state, committees);
+        var poller = new CommitteePoller(environment, directory, key, store, committees);
         var router = new GatewayRouter(environment, directory, null);
         funder = new LockFunder(context);
         finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());

@@ -96,6 +96,11 @@ final class WalletRefresher {
         return result;
     }
 
+    /** Returns whether the last refresh has left out a ledger partition, which may hold a lock that the wallet does not know. */
+    boolean hasSkippedPartition() {
+        return reader.hasSkippedPartition();
+    }
+
     TransferRestorer getRestorer() {
         return restorer;
     }
@@ -129,6 +134,7 @@ final class WalletRefresher {
                                 .toList()),
                         lockReturns(),
                         offsetRecovery.recoverOffsets()))
+                .thenRun(reader::requireOwnPartitions)
                 .thenCompose(_ -> restorer.startRead())
                 .thenRun(() -> {
                     state.locks.values().forEach(held -> held.updateOverdueOffset(timer));
@@ -158,7 +164,7 @@ final class WalletRefresher {
     }
 
     private CompletableFuture<Void> lockReturnBalance(int sourceId, long amount) {
-        return finder.findCommittee(state.owner, committeeId -> committeeId == sourceId)
+        return finder.findReturnCommittee(sourceId)
                 .thenCompose(target -> target.map(targetId ->
                                 context.schedule().createTerms(state.owner, targetId, store.clock.ledgerTimeMillis()))
                         .map(terms -> funder.lockReturns(sourceId, amount, terms))

@@ -2,13 +2,18 @@ package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.Futures;
 import org.signonce.client.wallet.Transfer;
@@ -29,6 +34,8 @@ import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.rpc.CallFailedException;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.simulator.network.Testbed;
 
@@ -166,6 +173,69 @@ class WalletCommitteeTest {
         convictOperator(1);
         device.synchronizeRepeatedly(8, 1_000);
         assertThat(listCommitteeIds(device)).containsOnly(1);
+    }
+
+    @Test
+    void paysATopUpAndARefundFromTheCommitteeThatAnswers() {
+        Shop.Device device = shop.createWallet(PREFERS_FIRST).fundLocks(1_000);
+        Spend refunded = device.payAccepted(400).spend();
+        device.synchronizeRepeatedly(3, 600);
+        List<String> down = List.of("operator-0", "operator-1", "operator-2");
+        Cancellable outage = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> down.contains(message.destination().organization()));
+
+        shop.ledger.submitOperation(new Operation.Refund(refunded, 400), shop.merchantKey);
+        device.awaitBalance(balance -> balance.spendable() == 1_000, Duration.ofSeconds(20));
+        assertThat(listCommitteeIds(device)).containsExactly(0, 1);
+        device.fundLocks(100);
+        shop.await(device.wallet.awaitDurable());
+        device.restartAfterPowerLoss();
+        assertThat(device.payAccepted(450).spend().committeeId()).isEqualTo(1);
+
+        outage.cancel();
+        shop.await(device.wallet.refresh());
+        shop.runBatches(5);
+        assertThat(device.payAccepted(10).spend().committeeId()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void receivesATransferWhileTheOtherCommitteesPartitionIsDown(boolean holdsLockThere) {
+        LedgerRouting routing = new LedgerRouting(shop.testbed.directory);
+        Supplier<Shop.Device> creator = () -> shop.restoreWallet(
+                Stream.generate(() -> SigningKey.generate(shop.testbed.random))
+                        .filter(key -> routing.getAccountPartition(key.getPublicKey()) == 0)
+                        .findFirst()
+                        .orElseThrow(),
+                PREFERS_FIRST);
+        Shop.Device sender = creator.get().fundLocks(1_000);
+        Shop.Device recipient = creator.get();
+        if (holdsLockThere) {
+            Shop.Device other =
+                    shop.createWallet(Shop.MANUAL.withPreferredCommitteeId(1)).fundLocks(10);
+            shop.await(other.wallet.send(recipient.key.getPublicKey(), 10, "gift"));
+            shop.runBatches(3);
+        }
+        shop.await(recipient.wallet.refresh());
+        shop.simulation
+                .getNetwork()
+                .isolate(
+                        List.of(shop.testbed.directory.ledgerPartitions().get(1).primary()));
+        assertThat(shop.await(sender.wallet.send(recipient.key.getPublicKey(), 500, "gift"))
+                        .isAccepted())
+                .isTrue();
+        shop.runBatches(1);
+
+        Throwable failure = catchThrowable(() -> shop.await(recipient.wallet.refresh()));
+
+        assertThat(failure instanceof CallFailedException)
+                .as("failure=%s", failure)
+                .isEqualTo(holdsLockThere);
+        assertThat(shop.await(recipient.wallet.pay(shop.beginTap(500).getInvoice()))
+                        .spend()
+                        .committeeId())
+                .isZero();
     }
 
     private void retireCommittee(int committeeId) {

@@ -1,0 +1,138 @@
+// What a wallet does while one ledger partition or one committee is down.
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { decode } from "../src/codec.js";
+import { generateHex } from "../src/crypto.js";
+import { type Operation, signedOperationCodec } from "../src/ledger.js";
+import { computeKeyHash, Network } from "../src/network.js";
+import { SigningKey } from "../src/signer.js";
+import { CallError, type Endpoint, type Method } from "../src/transport.js";
+import { Wallet } from "../src/wallet.js";
+import { createDirectory } from "./fixtures.js";
+import {
+  createInvoice,
+  createLockStatus,
+  createWallet,
+  GET_REGISTRY,
+  MockNetwork,
+  NETWORK,
+  SUBMIT_OPERATIONS,
+  SUBMIT_PAYMENTS,
+  WATCH_FUNDS,
+  WIDE_NETWORK_FILE,
+} from "./wallet-fixtures.js";
+
+const [FIRST_PARTITION_PORT, SECOND_PARTITION_PORT] = [50, 51];
+
+class PartitionedNetwork extends MockNetwork {
+  stoppedPort: number | undefined;
+  /** Whether committee 1 is registered in the open batch, which only partition 0 knows. */
+  hasNewCommittee = false;
+
+  override async call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q): Promise<R> {
+    // The client would repeat a retryable failure for seconds.
+    if (endpoint.port === this.stoppedPort) throw new CallError("FORBIDDEN", "the mock partition is down");
+    const response = await super.call(endpoint, method, request);
+    const hidesCommittee = this.hasNewCommittee && method.id === GET_REGISTRY && endpoint.port !== FIRST_PARTITION_PORT;
+    return hidesCommittee ? { ...response, committees: NETWORK.committees.slice(0, 1) } : response;
+  }
+}
+
+/** The account is in partition 1, and the key prefers committee 1. With two genesis committees, committee 0 is in partition 0. */
+async function createPartitionedWallet(context: TestContext, genesisCommitteeCount: number) {
+  const network = new Network({
+    ...WIDE_NETWORK_FILE,
+    committees: WIDE_NETWORK_FILE.committees.slice(0, genesisCommitteeCount),
+    ledger_partitions: [FIRST_PARTITION_PORT, SECOND_PARTITION_PORT].map((port) => ({
+      primary: `test@127.0.0.1:${port}`,
+    })),
+  });
+  let signer: SigningKey;
+  let keyHash: bigint;
+  do {
+    signer = new SigningKey(generateHex(32));
+    keyHash = computeKeyHash(network.networkId, signer.publicKey);
+  } while (keyHash < 1n << 31n || keyHash % 2n === 0n);
+  const transport = new PartitionedNetwork();
+  const wallet = await Wallet.create(network, createDirectory(), { transport, signer });
+  context.after(() => wallet.close());
+  return { wallet, transport };
+}
+
+/** Returns a list that receives each submitted operation. */
+function recordOperations(transport: MockNetwork): Operation[] {
+  const operations: Operation[] = [];
+  const runOperation = transport.handlers[SUBMIT_OPERATIONS] as (submission: Uint8Array) => unknown;
+  transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => {
+    operations.push(decode(signedOperationCodec, submission.subarray(1)).body.operation);
+    return runOperation(submission);
+  };
+  return operations;
+}
+
+for (const [genesisCommitteeCount, holdsLockThere] of [
+  [1, false],
+  [2, false],
+  [2, true],
+] as const) {
+  test(`a lock arrives while partition 0 is down, with genesisCommitteeCount=${genesisCommitteeCount} and holdsLockThere=${holdsLockThere}`, async (context) => {
+    const { wallet, transport } = await createPartitionedWallet(context, genesisCommitteeCount);
+    if (holdsLockThere) transport.statuses.push(createLockStatus(wallet.publicKey, 10n));
+    await wallet.synchronize();
+    transport.stoppedPort = FIRST_PARTITION_PORT;
+    transport.statuses.push(createLockStatus(wallet.publicKey, 500n, { committeeId: 1 }));
+
+    await (holdsLockThere ? assert.rejects(wallet.synchronize(), { code: "UNAVAILABLE" }) : wallet.synchronize());
+
+    assert.equal((await wallet.pay(createInvoice(500n))).signedSpend.spend.committeeId, 1);
+  });
+}
+
+test("new locks go to no committee that their deciding partition does not know yet", async (context) => {
+  const { wallet, transport } = await createPartitionedWallet(context, 1);
+  transport.hasNewCommittee = true;
+  transport.startGateways();
+  const operations = recordOperations(transport);
+  await wallet.fund(100n);
+  transport.statuses.push(createLockStatus(wallet.publicKey, 1_000n));
+  await wallet.synchronize();
+  await wallet.send(wallet.publicKey, 100n, { requestId: "order-1" });
+
+  assert.deepEqual(
+    operations.flatMap((operation) =>
+      operation.kind === "fund" ? operation.locks.map(({ terms }) => terms.committeeId) : [],
+    ),
+    [0],
+  );
+  assert.deepEqual(
+    transport.statuses.map(({ lock }) => lock.terms.committeeId),
+    [0, 0],
+  );
+});
+
+test("returns and payments avoid a committee without a quorum, until it answers again", async (context) => {
+  const { wallet, transport, statuses, openAfterCrash } = await createWallet(context, 1_000n);
+  const members = transport.operators.slice(0, 3);
+  for (const operator of members) operator.isDown = true;
+  const operations = recordOperations(transport);
+  transport.handlers[WATCH_FUNDS] = ({ committeeId }: { committeeId: number }) => {
+    const returnBalance = committeeId === 0 && operations.length === 0 ? 400n : 0n;
+    return { isCollecting: true, returnBalance, returnedTotal: 0n, newLocks: [] };
+  };
+  // No move between the committees completes.
+  transport.handlers[SUBMIT_PAYMENTS] = () => [{ kind: "refused", code: "conflict" }];
+  await wallet.synchronize();
+  const [move] = operations;
+  assert.equal(move?.kind === "moveReturns" && move.payee.kind === "lock" && move.payee.terms.committeeId, 1);
+
+  const fallbackTimeMillis = NETWORK.genesisTimeMillis + NETWORK.lockLifetimeMillis + 1n;
+  statuses.push(createLockStatus(wallet.publicKey, 100n, { committeeId: 1, fallbackTimeMillis }));
+  await wallet.synchronize();
+  const restarted = await openAfterCrash();
+  const payFromCommittee = async () => (await restarted.pay(createInvoice(1n))).signedSpend.spend.committeeId;
+  assert.equal(await payFromCommittee(), 1);
+
+  for (const operator of members) operator.isDown = false;
+  await restarted.synchronize();
+  assert.equal(await payFromCommittee(), 0);
+});
