@@ -54,7 +54,7 @@ class RequestIdTest {
     private static final long AMOUNT = 100;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    private enum Call {
+    enum Call {
         PAY,
         PAY_OFFLINE,
         SEND,
@@ -65,7 +65,7 @@ class RequestIdTest {
         CAPTURE
     }
 
-    private enum Repeater {
+    enum Repeater {
         SAME_PROCESS,
         RESTARTED,
         RESTORED,
