@@ -22,6 +22,11 @@ The cause of a reversed spend's refusal is now replicated as `RELEASED`, which e
 With today's records the operator cannot always tell which to name: two restarted members that hold A and B look the same whether the first disk was rolled back and B had a vote, or the second and A.
 An epoch in every record would decide it, at the cost of new log, replication and page formats; it was not built. Letting the primary's write replace a backup's record was rejected, because a late write of a deposed primary would then erase a vote.
 
+This is why `simulator/run network 5200255` fails on 0.5.0. A trace of that run shows a backup that receives the waiting spend, for the coins from 3931 on, while it holds two other spends of those coins that its primary lacks.
+Later changes moved the seed's trace, and it now passes without a fix. The expected failure around the whole seed would also have accepted a double spend. So the seed is an ordinary test, and
+`StatementServiceTest.listsTheVotedSpendAfterAFailoverHasJoinedItWithAnUnacknowledgedOne` scripts the case. It accepts only a statement without an entry for the common coins.
+Keeping both spend IDs would not suffice alone: a statement lists one spend for a coin, so it needs a new statement format and a ledger rule. No fix was attempted.
+
 **Cost.** A lock with a blocked record has a new encoding, only in the page format of 0.4.0. An older node copies such a record as an interval. Replication is unchanged.
 
 **Tests.** `RecordUnionTest` compares random unions with their definition for each coin. `RecordTableDifferentialTest` adds unsigned records to any node. `LockStateTest`, `DivergentReleaseTest`, `ReleasedRecordsTest` and

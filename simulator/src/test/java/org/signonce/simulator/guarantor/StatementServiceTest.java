@@ -1,6 +1,7 @@
 package org.signonce.simulator.guarantor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,6 +91,29 @@ class StatementServiceTest extends OperatorFixture {
                 .containsExactly(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, null));
         assertThat(markReversed(List.of(payment)))
                 .containsExactly(new VoteOutcome.Refused(0, RefusalCode.CONFLICT, null));
+    }
+
+    /** Only n0 logs the payment, which gets no vote. Its successor votes for another spend, and then n0 is the primary again. */
+    @Test
+    void listsTheVotedSpendAfterAFailoverHasJoinedItWithAnUnacknowledgedOne() {
+        List.of("n1", "n2").forEach(nodeId -> call(nodeId, MemberMethods.SEAL, getShard()));
+        assertRefused(RefusalCode.UNAVAILABLE, payment);
+        moveShard("n1", "n2", "n0");
+        assertVoted(conflictingPayment);
+        ReleaseOrder commonCoins = payments.signOrder(lock, 50, 50);
+        var votedEntry = new Statement.Entry(50, 150, conflictingPayment.id());
+        assertThat(requestEntries(commonCoins)).containsExactly(votedEntry);
+
+        moveShard("n0", "n1", "n2");
+
+        List<Statement.Entry> entries = requestEntries(commonCoins);
+        // The only accepted failure is an interval: any entry must name the voted spend.
+        assertThat(entries).allMatch(entry -> entry.spendId().equals(conflictingPayment.id()));
+        assertRefused(RefusalCode.CONFLICT, payment);
+        assertRefused(RefusalCode.CONFLICT, payments.createPayment(lock, 50, 50));
+        expectFailure(
+                "a failover joins two spends into an interval that names neither",
+                () -> assertThat(entries).containsExactly(votedEntry));
     }
 
     /** Only n0 logs the payment. Its successor releases the coins, and then n0 is the primary again. */

@@ -2,7 +2,6 @@ package org.signonce.simulator.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.Arrays;
@@ -47,12 +46,10 @@ class NetworkSimulationTest {
                         .toArray(String[]::new));
     }
 
-    /** An operator holds only an interval for the contested coins, and the colluder withholds its statement. */
+    /** Two devices of a wallet sign the same coins, and a colluder withholds its statement. */
     @Test
     void shouldReturnOrExcuseTheCoinsOfTwoDevicesAtFourOfFive() {
-        expectFailure(
-                "coins that two devices have signed wait for the fallback time",
-                () -> NetworkSimulation.runSeed(5_200_255));
+        assertThat(NetworkSimulation.runSeed(5_200_255)).containsKey("failed_tap.returned");
     }
 
     @Test
