@@ -81,6 +81,7 @@ and mark the entries that it supersedes.
 - [The load generator](decisions/load-generator.md)
 - [Dozens of JVMs on one machine](decisions/local-cluster.md)
 - [Lock proofs: with every request, or on demand](decisions/lock-proofs-on-demand.md)
+- [Restricting an owner at the guarantors](decisions/lock-restrictions.md)
 - [The log and the transport](decisions/log-and-transport.md)
 - [Memory limits and the user's JVM options](decisions/memory-limits.md)
 - [The Prometheus client](decisions/metrics-library.md)
@@ -140,6 +141,8 @@ and mark the entries that it supersedes.
 
 - [A confirmed access change was lost with one disk](bugs/access-changes-on-one-disk.md)
 - [A gateway could start without a confirmed revocation](bugs/acquirer-table-missing-after-a-start.md)
+- [Adding a gateway group or a lane did harm](bugs/added-group-does-harm.md)
+- [One operator's announcements stalled the ledger](bugs/announcement-flood-stalled-the-ledger.md)
 - [Clients sent an API key to another acquirer](bugs/api-key-sent-to-other-acquirer.md)
 - [The simulation's audit expected renewals that colluders refused](bugs/audit-expected-renewals-without-a-quorum.md)
 - [A browser evicted a terminal's pending reversals and a wallet's key](bugs/browser-evicts-stores.md). **Superseded in part** by [A browser's terminal requires persistent storage](decisions/persistent-storage-is-required.md)
@@ -162,33 +165,44 @@ and mark the entries that it supersedes.
 - [Claims had the wrong rank](bugs/claim-ranks.md)
 - [Client stores missed damage, or invented it](bugs/client-stores-miss-or-invent-damage.md)
 - [Chosen keys stalled the ledger](bugs/colliding-keys.md)
+- [Two requests with one ID both applied](bugs/concurrent-registry-requests.md)
 - [At its connection limit, a server closed the wrong connections](bugs/connection-limit.md)
+- [A party got a share for each of its connections](bugs/connections-counted-as-parties.md)
 - [The console missed an operator's state after a CA replacement](bugs/console-after-a-ca-replacement.md)
 - [A gateway abandoned contested reversals](bugs/contested-reversal-abandoned.md). **Superseded** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
 - [A gateway on an old disk counted a convicted vote](bugs/convicted-vote-on-old-disk.md)
 - [A voter that crashed while it installed a snapshot appended nothing](bugs/crash-during-snapshot-installation.md)
 - [A group without guarantors kept failed taps' money](bugs/cut-off-group-keeps-reversals.md). **Superseded** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
 - [A gateway halted on a damaged outbox entry](bugs/damaged-outbox-entry.md)
+- [A dishonest relay kept accepted payments from the ledger](bugs/dishonest-relay.md)
 - [A gateway failed taps while it submitted its backlog](bugs/draining-backlog-failed-taps.md)
 - [Terminals dropped reversals, or never delivered them](bugs/dropped-reversals.md)
 - [A restarted watchtower discarded evidence against joined operators](bugs/evidence-against-joined-operators.md)
 - [A failed tap's money did not return](bugs/failed-tap-money-stays.md). **Superseded in part** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
+- [A tap was charged although `submit` or `defer` threw](bugs/failed-write-hid-a-durable-tap.md)
 - [A failover with millions of locks takes longer than 5 s](bugs/failover-waits-for-a-full-copy.md). **Superseded** by [A failover and a restart with 40 million locks](decisions/standby-copies.md)
 - [A conviction split a half-upgraded gateway group](bugs/false-statement-splits-mixed-group.md)
+- [The acquirer's feed and the webhooks skipped a new merchant's relayed payment](bugs/feed-skipped-relayed-payment.md)
+- [A final refusal of a payment that settles](bugs/final-refusal-of-an-open-attempt.md)
 - [Tests that failed at random](bugs/flaky-tests.md)
 - [A lock of another committee kept an operator from closing locks](bugs/foreign-locks.md)
 - [A guarantor forgot votes](bugs/forgotten-votes.md)
 - [Frame headers exhausted a node's heap](bugs/frame-headers.md)
+- [A frozen account was emptied through reversals](bugs/frozen-account-debited-by-reversals.md)
 - [A full disk emptied the shard map's files](bugs/full-disk-emptied-shard-map-files.md)
 - [The ledger halted on a full disk](bugs/full-ledger-disk.md)
 - [A repeated `fund` without an ID locked the amount twice](bugs/fund-repeated-without-request-id.md)
 - [TypeScript submitted a funding that it had failed to store](bugs/funding-submitted-before-it-was-stored.md)
 - [Nobody submitted the payments of a gateway whose disk hung](bugs/gateway-disk-hangs.md)
+- [A grown operator's shards had one member, and one restored disk signed twice](bugs/grown-operator-keeps-one-member.md)
 - [A TypeScript wallet let half of a lock expire](bugs/half-of-a-lock-expired.md)
 - [One owner halted the ledger's primary, and its replacement](bugs/halt-on-missing-history.md)
+- [The hand-over stopped a group with two connected gateways](bugs/hand-over-stops-connected-gateways.md)
 - [A terminal stopped hedging, and lost its next tap at a silent gateway](bugs/hedging-stayed-off.md)
 - [Derived history that both nodes lacked returned only at a restart](bugs/history-that-both-nodes-lack.md)
+- [A hold expired although its acquirer's key had been revoked](bugs/hold-expired-in-the-batch-of-a-key-change.md)
 - [An idle leader hid a stalled disk and a rolled-back voter](bugs/idle-shard-map-leader.md)
+- [`acquirer import` did more or less than its file ordered](bugs/import-did-other-than-ordered.md)
 - [The ledger trusted an index that had lost keys](bugs/index-lost-keys.md)
 - [A failover or a settled spend cost an operator its statement about a failed tap](bugs/interval-after-failover.md)
 - [The valid rows of an invalid payout were paid later](bugs/invalid-payout-paid-later.md)
@@ -197,6 +211,8 @@ and mark the entries that it supersedes.
 - [Evidence for an older spend was late or never published](bugs/late-evidence.md)
 - [A ledger partition that fell behind stayed behind](bugs/late-partition-stayed-late.md)
 - [The money of failed taps returned late](bugs/late-returns.md)
+- [A leaked API key read a webhook's secret](bugs/leaked-key-read-webhook-secret.md)
+- [The ledger changed its answer to a repeated operation](bugs/ledger-changes-a-repeated-decision.md)
 - [Failed taps filled a ledger partition's event loop](bugs/ledger-loop-under-failed-taps.md)
 - [Gateways' queries for voided spends filled a partition's event loop](bugs/page-of-voided-spends-read-singly.md)
 - [A partition returned only 10,000 failed taps a second](bugs/ceiling-of-returns.md)
@@ -211,9 +227,16 @@ and mark the entries that it supersedes.
 - [A new committee's lock was proven before gateways knew the committee](bugs/new-committee-proven-early.md)
 - [A new disk gave a payment ID to the losing spend](bugs/new-disk-adopts-losing-spend.md). **Superseded in part** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [A new disk knew no announcements during a ledger outage](bugs/new-disk-misses-announcements.md)
+- [One merchant kept the reversals of others refused](bugs/one-merchant-took-every-probe.md)
 - [One owner halted or stalled the guarantors](bugs/one-owner-halts-guarantors.md)
+- [One operator or anonymous caller ended any node](bugs/one-peer-exhausted-the-heap.md)
+- [One report delayed the evidence against an equivocator](bugs/one-report-delayed-evidence.md)
+- [Another acquirer made a gateway accept a double spend](bugs/other-acquirer-vouches-for-a-claim.md)
 - [A copy of the outbox missed a record that a compaction moved](bugs/outbox-copy-misses-moved-record.md)
+- [An accepted payment with one copy](bugs/outbox-copy-misses-unsynced-record.md)
 - [An outdated reversal key stopped payments](bugs/outdated-reversal-key.md)
+- [Two runs of `bank redemptions` put one redemption into two payout files](bugs/overlapping-runs-shared-a-cursor.md)
+- [`owner show` reported empty locks that held money](bugs/owner-status-omits-partition.md)
 - [Padded certificates crashed the ledger, stopped evidence and starved reversals](bugs/padded-certificates.md)
 - [The pages gave false causes, and a history that did not add up](bugs/pages-give-true-causes.md)
 - [A gateway's pause delayed reversals without an overload](bugs/pause-delayed-reversals.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
@@ -224,6 +247,7 @@ and mark the entries that it supersedes.
 - [One client's queries starved the others](bugs/queries-starve-other-clients.md)
 - [A ledger node was ready without its history](bugs/ready-without-archive.md)
 - [A reclaimed lock was in no balance field until its credit arrived](bugs/reclaim-in-transit.md)
+- [A reclaim displaced a timely certificate that no gateway had submitted](bugs/reclaim-overtakes-anonymous-certificate.md)
 - [Maintenance undid `reclaim`](bugs/reclaim-undone-by-maintenance.md)
 - [Machines that a recovery omitted voted again, and new machines were not announced](bugs/recovery-omits-nodes.md)
 - [One refund ID paid twice](bugs/refund-id-pays-twice.md)
@@ -231,6 +255,7 @@ and mark the entries that it supersedes.
 - [The TypeScript history kept the refund of a reversed tap](bugs/refund-of-a-reversed-tap.md)
 - [A refund by payment ID selected a voided spend](bugs/refund-selects-voided-spend.md). **Superseded in part** by [A final refusal needs a positive fact](decisions/final-refusals-need-a-fact.md)
 - [A refused payout or refund was paid later](bugs/refused-payout-paid-later.md)
+- [A refused refund ID paid with another amount](bugs/refused-refund-id-paid-another-amount.md)
 - [A refused transfer settled when a stopped gateway returned](bugs/refused-spend-on-stopped-gateway.md). **Superseded** by [A final refusal needs a positive fact](decisions/final-refusals-need-a-fact.md)
 - [A refused spend was settled](bugs/refused-spend-settles.md). **Superseded in part** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [A wallet reported a transfer as refused, and it settled](bugs/refused-transfer-settled.md)
@@ -245,34 +270,50 @@ and mark the entries that it supersedes.
 - [Repeated announcements used up the serials](bugs/repeated-announcements-use-up-serials.md)
 - [The votes of a repeated or refused certificate yielded no evidence](bugs/repeated-certificate-yields-no-evidence.md). **Superseded in part** by [A further certificate adds its equivocators to a claim](decisions/claims-of-further-certificates.md)
 - [A repeated operation named another batch](bugs/repeated-operation-named-another-batch.md)
+- [One `replace_key` request applied twice](bugs/replace-key-request-applied-twice.md)
 - [TypeScript forgot a request ID seconds after its result](bugs/request-id-expired-early.md)
+- [A wallet that was restored in the other SDK paid a request ID again](bugs/request-ids-differed-between-sdks.md)
+- [Request IDs fill the acquirer's table (open)](bugs/request-ids-fill-the-table.md)
 - [A node that restarted during a CA reset was cut off](bugs/restart-during-ca-reset.md)
 - [A backup from before a total loss overwrote the shard map](bugs/restore-from-before-total-loss.md)
 - [A node restored from its time as the only node voted twice](bugs/restored-sole-voter.md)
 - [A restored or damaged store reversed accepted taps](bugs/restored-terminal-reverses-taps.md)
+- [A restored wallet signed a paid invoice again](bugs/restored-wallet-paid-an-invoice-again.md)
 - [A restored wallet paid a request ID again](bugs/restored-wallet-repeats-transfer.md)
+- [A frozen or recovered key kept paying](bugs/restricted-key-kept-paying.md)
 - [`operator retire` failed for good after one refusal](bugs/retire-after-a-refusal.md)
 - [An accepted or valid payment got a final refusal](bugs/retry-gets-final-refusal.md)
 - [Another group refused the retry of a paid payment](bugs/retry-refused-at-another-group.md). **Superseded** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [A voided tap's money waits for the group that reversed it](bugs/return-waits-for-stopped-group.md). **Superseded** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
 - [A backlog of reversals failed payments](bugs/reversal-backlog-fails-payments.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
 - [Pending reversals kept a Node.js process alive](bugs/reversals-keep-process-alive.md)
+- [A crash of partition 0 hid the revocation of a voting key](bugs/revocation-hidden-by-a-crash.md)
+- [A terminal could not be revoked while the reversal key was](bugs/revocation-needed-the-reversal-key.md)
 - [A later command undid the revocation of a node](bugs/revocations-undone.md)
+- [A revoked API key still acted](bugs/revoked-api-key-still-acted.md)
 - [A scrub read the page cache](bugs/scrub-read-the-page-cache.md)
 - [`send` without a request ID paid twice or dropped a transfer](bugs/send-without-request-id.md)
 - [The shard map's log with a large map, a slow disk or a damaged file](bugs/shard-map-log-limits.md)
 - [A tap halted a gateway of 0.2.0](bugs/signed-proof-halts-old-gateway.md). **Superseded** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
 - [Gateways recovered slowly from a backlog](bugs/slow-recovery-from-a-backlog.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
+- [A stopped cluster lost its ports](bugs/stopped-cluster-loses-its-ports.md)
+- [Keys without money kept an acquirer from creating merchants](bugs/strangers-used-up-the-merchant-accounts.md)
 - [Timeouts did not shrink the window of submissions](bugs/submission-window-after-timeouts.md)
 - [Workloads with faults accept under 99.9% of the taps in time](bugs/success-ratio-under-faults.md). **Superseded in part** by [Why single stalls failed taps](decisions/single-stalls.md)
+- [A sweep reported that nothing was left while a hold was open](bugs/sweep-missed-a-hold.md)
 - [`sweep` reported that nothing was left while a top-up stayed behind](bugs/sweep-missed-open-batch.md)
 - [A terminal refused a tap while its gateways accepted others](bugs/taps-refused-while-gateways-accept.md)
 - [A Java terminal halted in a network with several committees](bugs/terminal-halts-with-several-committees.md)
 - [A terminal without taps stayed at its dead nearest gateways](bugs/terminal-stays-at-dead-group.md)
+- [The till page refunded or charged the wrong customer](bugs/till-acts-on-the-wrong-customer.md)
 - [The till page refunded by a double tap, and showed the wrong outcome](bugs/till-shows-wrong-outcome.md)
+- [One operator raised the hedge delay to the taps' deadline](bugs/timed-votes-raised-the-hedge-delay.md)
 - [Two gateways needed the ledger for every payment](bugs/two-gateways-need-the-ledger.md). **Superseded** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [One undecided certificate filled the outbox](bugs/undecided-certificate-fills-outbox.md)
+- [An unfrozen wallet paid from a recalled lock](bugs/unfrozen-wallet-paid-from-recalled-lock.md)
 - [A failover retried one unreachable source for ever](bugs/unreachable-copy-source.md)
+- [Two copies of a wallet paid one request ID during an outage of the ledger](bugs/unregistered-transfer-paid-twice.md)
+- [Two unsafe defaults](bugs/unsafe-defaults.md)
 - [One owner displaced other owners' unsettled records](bugs/unsettled-record-budget.md)
 - [The upgrade test counted returned coins twice](bugs/upgrade-test-counted-returns-twice.md)
 - [A shard voted for settled coins during a catch-up](bugs/votes-during-catch-up.md)
@@ -284,8 +325,10 @@ and mark the entries that it supersedes.
 - [A `returned` event was in a later batch than its release](bugs/returned-event-one-batch-late.md)
 - [A voided rival counted as the holder of a tap's coins](bugs/voided-rival-counted-as-holder.md)
 - [Wallets accepted a revoked node's certificate](bugs/wallets-accepted-revoked-nodes.md)
+- [Wallets stopped or misplaced money when an unrelated part of the network was down](bugs/wallets-depended-on-unrelated-nodes.md)
 - [A watchtower compared each statement with all others](bugs/watchtower-compared-all-statements.md)
 - [A watchtower forgot its votes at a restart](bugs/watchtower-forgets-votes.md). **Superseded in part** by [Every reported spend is compared with the ledger](decisions/comparing-votes-with-the-ledger.md)
+- [Wrong answers of wallets](bugs/wrong-answers-of-wallets.md)
 - [The merchant's report was wrong or cut short](bugs/wrong-merchant-reports.md)
 
 ## Measurements

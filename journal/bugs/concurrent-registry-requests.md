@@ -30,7 +30,7 @@ A new reference must be unique, which the API did not check. Each name takes an 
 
 ## The other operations with an ID
 
-`RequestIdTest` lists every POST of `openapi.yaml`, and repeats each with equal and with other arguments, at other gateways, after a deposit and a restart.
+`HttpRequestIdTest` lists every POST of `openapi.yaml`, and repeats each with equal and with other arguments, at other gateways, after a deposit and a restart.
 It found nothing beyond the above and [refused refunds](refused-refund-id-paid-another-amount.md). Three refusals leave their ID free on purpose:
 
 | Refusal | Why |
@@ -39,4 +39,4 @@ It found nothing beyond the above and [refused refunds](refused-refund-id-paid-a
 | A refused redemption | The signed body is the request, and stays refused. The manual promises that its bank reference stays free |
 | `limit_reached` for a sixth webhook | It succeeds after a deletion, so it is now marked as retryable |
 
-**Tests.** `RequestIdTest`, and `RegistryDifferentialTest.competingAttemptsAgree` with three mutants.
+**Tests.** `HttpRequestIdTest`, and `RegistryDifferentialTest.competingAttemptsAgree` with three mutants.

@@ -76,6 +76,7 @@ import org.signonce.protocol.api.ledger.RelayMethods;
 import org.signonce.protocol.api.ledger.ReturnMethods;
 import org.signonce.protocol.api.ledger.ReversalKeyQuery;
 import org.signonce.protocol.api.ledger.RevocationMethods;
+import org.signonce.protocol.api.ledger.RevokedKeys;
 import org.signonce.protocol.api.ledger.SettlementFeedMethods;
 import org.signonce.protocol.api.ledger.SettlementFeedQuery;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -382,6 +383,7 @@ final class AccessProbe implements AutoCloseable {
         callMethod(LedgerMethods.GET_REGISTRY_DETAILS, Empty.INSTANCE);
         callMethod(RevocationMethods.GET_REVOKED_KEYS, Empty.INSTANCE);
         callMethod(RevocationMethods.GET_OPERATOR_IDENTITIES, Empty.INSTANCE);
+        callMethod(RelayMethods.PUT_REVOKED_KEYS, RevokedKeys.sign(networkId, List.of(), ownKey));
         callMethod(RelayMethods.GET_REVOKED_KEYS, new RelayMethods.Request<>(0, Empty.INSTANCE));
         callMethod(LedgerMethods.GET_POLICY, Empty.INSTANCE);
         callMethod(LedgerMethods.POLL_EVIDENCE, 0L);

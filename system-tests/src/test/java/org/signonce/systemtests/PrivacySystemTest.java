@@ -332,7 +332,7 @@ class PrivacySystemTest {
 
     /** Data directories of the previous release hold no policy. */
     @Test
-    void upgradedNetworkIsPublicUntilTheIssuerMakesItPrivate() throws Exception {
+    void upgradedNetworkIsPrivateUnlessTheIssuerMakesItPublic() throws Exception {
         CLUSTER.getCluster().killNodes(CLUSTER.getDeployment().nodes());
         try (Stream<Path> files = Files.walk(CLUSTER.getDeployment().getNodesDirectory())) {
             for (Path file : files.filter(path -> path.getFileName().toString().startsWith("access-policy"))
@@ -343,9 +343,11 @@ class PrivacySystemTest {
         CLUSTER.getCluster().startAll(_ -> {});
         Ledger anonymous = CLUSTER.closeAfterTest(Ledger.connect(CLUSTER.getNetwork()));
         PublicKey account = generateKey().getPublicKey();
-        assertThat(anonymous.getAccount(account).balance()).isZero();
-        assertThat(CLUSTER.runCommand("access", "show").stdout()).contains("public");
+        assertThatThrownBy(() -> anonymous.getAccount(account)).hasMessageContaining("requires the key");
+        assertThat(CLUSTER.runCommand("access", "show").stdout()).contains("private");
 
+        setMode("public");
+        assertThat(anonymous.getAccount(account).balance()).isZero();
         setMode("private");
 
         assertThatThrownBy(() -> anonymous.getAccount(account)).hasMessageContaining("requires the key");

@@ -38,7 +38,7 @@ import org.signonce.protocol.crypto.SigningKey;
 /** Every HTTP operation that takes an ID has one outcome, at any gateway, and after a change of state and a restart. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class RequestIdTest {
+class HttpRequestIdTest {
     @RegisterExtension
     static final ClusterExtension CLUSTER = new ClusterExtension(ClusterExtension.createSmallDefaultTopology()
             .operators(1)
