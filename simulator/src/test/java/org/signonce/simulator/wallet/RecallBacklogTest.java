@@ -24,6 +24,7 @@ import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.guarantor.GuarantorMethods;
+import org.signonce.protocol.api.guarantor.RecallStep;
 import org.signonce.protocol.api.guarantor.ReleaseOrder;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.RoutingTable;
@@ -39,7 +40,9 @@ import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
 import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Network;
+import org.signonce.simulator.guarantor.Decorators;
 import org.signonce.simulator.network.Host;
+import org.signonce.simulator.network.Testbed;
 
 /** A restricted owner gets no new vote and loses its unvoted coins, whatever it has prepared. The committees are 3-of-5. */
 @Tag("slow")
@@ -95,6 +98,30 @@ class RecallBacklogTest {
 
         assertNoVote(createPayment(lock, 999_000, 1_000));
         awaitUnspentAmount(30_000, Duration.ofSeconds(extraSeconds));
+    }
+
+    /** Such a guarantor answers with one statement, and 2,100 spends need more than 64 of them. */
+    @Test
+    void recallFinishesWithGuarantorsThatKnowNoSteps() {
+        var testbed = new Testbed(1, _ -> shop.testbed.scenario);
+        testbed.environmentDecorator = (_, environment) -> Decorators.rewriteResponses(
+                environment, GuarantorMethods.GET_FEATURE_LEVEL, _ -> GuarantorMethods.COMPACT_ENTRY_LEVEL);
+        shop = new Shop(testbed);
+        shop.simulation.getNetwork().addObserver(message -> {
+            if (message.hasMethod(GuarantorMethods.REQUEST_STATEMENTS)) {
+                assertThat(message.decodeRequest(GuarantorMethods.REQUEST_STATEMENTS))
+                        .noneMatch(RecallStep.class::isInstance);
+            }
+        });
+        fundLocks(ownerKey, 0, 1, 1_000_000);
+        LockStatus lock = shop.ledger.listLocks(owner).getFirst();
+        recordVotes(IntStream.range(0, 2_100)
+                .mapToObj(index -> createPayment(lock, index, 1))
+                .toList());
+
+        recoverOwner();
+
+        awaitUnspentAmount(2_100, DEADLINE);
     }
 
     @Test
