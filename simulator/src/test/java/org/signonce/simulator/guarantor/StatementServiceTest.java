@@ -300,11 +300,16 @@ class StatementServiceTest extends OperatorFixture {
                 .boot()
                 .getNetwork();
 
-        CallResult<List<StatementAnswer>> answer = simulation.await(callback ->
-                gateway.call(primary, GuarantorMethods.REQUEST_STATEMENTS, List.of(order), TIMEOUT, callback));
+        for (int count = 0; count < 10; count++) {
+            CallResult<List<StatementAnswer>> answer = simulation.await(callback ->
+                    gateway.call(primary, GuarantorMethods.REQUEST_STATEMENTS, List.of(order), TIMEOUT, callback));
+            assertThat(answer.getOrThrow()).singleElement().isInstanceOf(StatementAnswer.Stated.class);
+        }
 
-        assertThat(answer.getOrThrow()).singleElement().isInstanceOf(StatementAnswer.Stated.class);
-        assertThat(results).filteredOn(CallResult.Success.class::isInstance).hasSizeLessThan(8);
+        assertThat(results)
+                .filteredOn(CallResult.Success.class::isInstance)
+                .as("the anonymous calls that were served meanwhile")
+                .hasSizeLessThan(10);
     }
 
     @Test
