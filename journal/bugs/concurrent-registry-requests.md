@@ -2,8 +2,8 @@
 
 **Found by** a reviewer (a model), from the code and the manual. A test on separate processes then showed it.
 
-**How it showed.** Two different requests with one `request_id` or `webhook_id`, at two gateways, both got status 200. Two imports each created a merchant for one
-reference. A request that got the final `unknown_merchant` succeeded once the account was bound.
+**How it showed.** Two different requests with one `request_id`, at two gateways, both got status 200 in 7 of 30 trials. Two merchants got one reference in all 30.
+By the code, a `webhook_id` had the same race, and a request that got the final `unknown_merchant` succeeded once the account was bound.
 
 **Cause.** The acquirer's table only merges, so nothing ordered two requests. A refusal was not stored.
 
