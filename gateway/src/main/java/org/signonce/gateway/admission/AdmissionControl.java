@@ -7,6 +7,7 @@ import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.metrics.Metrics;
 
@@ -54,7 +55,7 @@ public final class AdmissionControl {
         long waitMillis = nowMillis - permit.arrivalMillis;
         eventLoop.recordWait(nowMillis, Math.min(waitMillis, config.deadlineMillis()));
         permit.isSuspect = suspects.contains(permit);
-        boolean isAdmitted = 2 * waitMillis <= permit.request.timeoutMillis()
+        boolean isAdmitted = !isBacklog(permit.request, waitMillis)
                 && (permit.isSuspect
                         ? suspectPayments.tryAcquire(permit, MAX_SUSPECT_PAYMENTS)
                         : otherPayments.tryAcquire(permit, config.maxPaymentsInFlight()));
@@ -74,6 +75,10 @@ public final class AdmissionControl {
             recordOutcome(permit, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED));
         }
         return isAdmitted;
+    }
+
+    public static boolean isBacklog(PaymentRequest request, long waitMillis) {
+        return 2 * waitMillis > request.timeoutMillis();
     }
 
     /** Notes a quorum of votes, in time or not. */

@@ -141,6 +141,11 @@ public final class PaymentService {
                 boolean isProven = refusal == RefusalCode.INSUFFICIENT_VOTES
                         && receiver.exceedsCommitteeSize(spend, request.extraVotes());
                 retries.resolveRefusal(request, refusal, isProven, deadlineMillis, deliver);
+            } else if (!authorizer.canAuthenticate()
+                    && refusal == RefusalCode.UNAVAILABLE
+                    && AdmissionControl.isBacklog(request, nowMillis - origin.getArrivalMillis())) {
+                // A pause also ends the lease, for one round trip. Its backlog is refused as after a shorter one.
+                deliver.accept(PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED));
             } else {
                 deliver.accept(PaymentOutcome.ofRefusal(refusal));
             }
