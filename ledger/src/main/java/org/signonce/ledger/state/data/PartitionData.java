@@ -77,7 +77,7 @@ public record PartitionData(
         List<PublicKey> fundedOwners = new ArrayList<>();
         LockTable locks = new LockTable(historyIndex, setup.hashSeed(), fundedOwners::add);
         SpendFeed spendFeed = new SpendFeed(batch, registry);
-        var voidedSpends = new VoidedSpends(networkId, history, acquirers, VoidedSpends.MAX_ENTRIES);
+        var voidedSpends = new VoidedSpends(networkId, history, acquirers, VoidedSpends.MAX_ENTRIES, batch::isVersion6);
         SpendRecords spends = new SpendRecords(
                 locks, new SpendHistory(networkId, history), historyIndex, spendFeed, voidedSpends, batch);
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.state.acquirer.Acquirer;
@@ -32,11 +33,35 @@ import org.signonce.protocol.crypto.PublicKey;
  * and the history holds the signed spends. See journal/decisions/returns-through-any-gateway.md.
  */
 public final class VoidedSpends {
-    /** An entry takes 0.7 to 2.1 kB of heap with its schedule. */
+    /** How many spends with one input the list of one acquirer holds. */
     public static final int MAX_ENTRIES = ReturnMethods.MAX_LISTED_SPENDS;
 
-    /** A merchant can list this many however full the list is. */
+    /** A merchant can list this many however full its acquirer's list is, while the partition's budget lasts. */
     static final int MIN_ENTRIES_PER_MERCHANT = 16;
+
+    /** The heap of an entry with its schedule, and that of each of its inputs. They are part of the rules. */
+    private static final int ENTRY_BYTES = 512;
+
+    private static final int INPUT_BYTES = 256;
+
+    /** An acquirer may take this many times what remains free of the partition's budget, so no single one exhausts that. */
+    private static final int ACQUIRER_SHARE_OF_FREE_BYTES = 5;
+
+    private record Usage(int entryCount, long byteCount) {
+        static final Usage NONE = new Usage(0, 0);
+
+        static Usage of(Entry entry, int sign) {
+            return new Usage(sign, sign * (ENTRY_BYTES + (long) INPUT_BYTES * entry.inputs.size()));
+        }
+
+        /** Returns null, which removes the key from its map, once no entry remains. */
+        @Nullable
+        Usage add(Usage other) {
+            return entryCount + other.entryCount == 0
+                    ? null
+                    : new Usage(entryCount + other.entryCount, byteCount + other.byteCount);
+        }
+    }
 
     /**
      * @param acquirerId the first reversal key of the merchant's acquirer
@@ -83,11 +108,15 @@ public final class VoidedSpends {
     private final int maxEntries;
     private final Map<Hash, Entry> entriesBySpendId = new LinkedHashMap<>();
     private final Map<Hash, Set<Hash>> spendIdsByLock = new HashMap<>();
-    private final Map<PublicKey, Integer> countsByMerchant = new HashMap<>();
-    private final Map<PublicKey, Integer> countsByAcquirer = new HashMap<>();
+    private final Map<PublicKey, Usage> usagesByMerchant = new HashMap<>();
+    private final Map<PublicKey, Usage> usagesByAcquirer = new HashMap<>();
+    private final BooleanSupplier isVersion6;
+    private long totalBytes;
     private @Nullable Listener listener;
 
-    public VoidedSpends(NetworkId networkId, HistoryFile history, Acquirers acquirers, int maxEntries) {
+    public VoidedSpends(
+            NetworkId networkId, HistoryFile history, Acquirers acquirers, int maxEntries, BooleanSupplier isVersion6) {
+        this.isVersion6 = isVersion6;
         this.networkId = networkId;
         this.history = history;
         this.acquirers = acquirers;
@@ -140,7 +169,7 @@ public final class VoidedSpends {
     }
 
     /**
-     * Lists {@code signed} for the acquirer of {@code reversalKey}, unless its merchant already has as many entries as remain free.
+     * Lists {@code signed} for the acquirer of {@code reversalKey}, unless its merchant already has as much of the list as remains free.
      * Returns whether the spend is listed. It makes no lookup, so it may follow a change.
      */
     public boolean tryAddSpend(SignedSpend signed, PublicKey reversalKey, long reversalHeight) {
@@ -150,11 +179,11 @@ public final class VoidedSpends {
         Spend spend = signed.spend();
         PublicKey acquirerId = Objects.requireNonNull(findAcquirerId(reversalKey));
         // Anyone can create an acquirer that the issuer has not registered.
-        int usedCount = acquirers.isRegistered(reversalKey)
-                ? countsByAcquirer.getOrDefault(acquirerId, 0)
-                : entriesBySpendId.size();
-        if (countsByMerchant.getOrDefault(spend.payee().key(), 0)
-                >= Math.max(MIN_ENTRIES_PER_MERCHANT, maxEntries - usedCount)) {
+        boolean isRegistered = acquirers.isRegistered(reversalKey);
+        Usage acquirer = isRegistered
+                ? usagesByAcquirer.getOrDefault(acquirerId, Usage.NONE)
+                : new Usage(entriesBySpendId.size(), totalBytes);
+        if (!hasSpace(usagesByMerchant.getOrDefault(spend.payee().key(), Usage.NONE), acquirer, isRegistered)) {
             return false;
         }
         addEntry(new Entry(
@@ -184,8 +213,7 @@ public final class VoidedSpends {
                 return spendIds;
             });
         }
-        countsByMerchant.computeIfPresent(entry.merchant, (_, count) -> count > 1 ? count - 1 : null);
-        countsByAcquirer.computeIfPresent(entry.acquirerId, (_, count) -> count > 1 ? count - 1 : null);
+        addUsage(entry, -1);
         if (listener != null) {
             listener.onRemoved(entry);
         }
@@ -200,6 +228,32 @@ public final class VoidedSpends {
         SnapshotParts.readEach(reader, () -> addEntry(Entry.readFrom(reader)));
     }
 
+    private boolean hasSpace(Usage merchant, Usage acquirer, boolean isRegistered) {
+        boolean isBelowMinimum = merchant.entryCount < MIN_ENTRIES_PER_MERCHANT;
+        if (!isVersion6.getAsBoolean()) {
+            return isBelowMinimum || merchant.entryCount < maxEntries - acquirer.entryCount;
+        }
+        long listBytes = (long) maxEntries * (ENTRY_BYTES + INPUT_BYTES);
+        long freeBytes = listBytes * 3 / 2 - sumBytes(isRegistered);
+        return (isRegistered ? acquirer.byteCount : 0) < ACQUIRER_SHARE_OF_FREE_BYTES * freeBytes
+                && (isBelowMinimum || merchant.byteCount < Math.min(listBytes - acquirer.byteCount, freeBytes));
+    }
+
+    /** Registered acquirers share one budget, and the others a second. Only gateways list spends for those, so they are few. */
+    private long sumBytes(boolean isRegistered) {
+        return usagesByAcquirer.entrySet().stream()
+                .filter(usage -> acquirers.isRegistered(usage.getKey()) == isRegistered)
+                .mapToLong(usage -> usage.getValue().byteCount)
+                .sum();
+    }
+
+    private void addUsage(Entry entry, int sign) {
+        Usage change = Usage.of(entry, sign);
+        usagesByMerchant.merge(entry.merchant, change, Usage::add);
+        usagesByAcquirer.merge(entry.acquirerId, change, Usage::add);
+        totalBytes += change.byteCount;
+    }
+
     private void addEntry(Entry entry) {
         entriesBySpendId.put(entry.spendId, entry);
         for (Input input : entry.inputs) {
@@ -210,8 +264,7 @@ public final class VoidedSpends {
                 return merged;
             });
         }
-        countsByMerchant.merge(entry.merchant, 1, Integer::sum);
-        countsByAcquirer.merge(entry.acquirerId, 1, Integer::sum);
+        addUsage(entry, 1);
         if (listener != null) {
             listener.onAdded(entry);
         }

@@ -2,6 +2,7 @@ package org.signonce.ledger.state.spend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,10 +25,12 @@ import org.signonce.protocol.crypto.SigningKey;
 class VoidedSpendsTest {
     private final TestNetwork keys = new TestNetwork(1);
     private final Acquirers acquirers = new Acquirers();
-    private final VoidedSpends list = new VoidedSpends(keys.networkId, new HistoryFixture().history, acquirers, 100);
+    private boolean isVersion6 = true;
+    private int inputCount = 1;
+    private final VoidedSpends list =
+            new VoidedSpends(keys.networkId, new HistoryFixture().history, acquirers, 100, () -> isVersion6);
     private final SigningKey owner = keys.createKey();
     private final PublicKey unregisteredKey = keys.createKey().getPublicKey();
-    private long nextOffset;
 
     @Test
     void merchantGetsHalfOfTheFreeSpaceAndAtLeastItsMinimum() {
@@ -36,11 +39,7 @@ class VoidedSpendsTest {
 
     @Test
     void unregisteredAcquirersTakeNoSpaceFromARegisteredOne() {
-        PublicKey key = keys.createKey().getPublicKey();
-        acquirers.apply(
-                new Credit.AcquirerChange(
-                        key, new Operation.RegisterAcquirer(keys.createKey().getPublicKey(), key), 0),
-                1);
+        PublicKey key = registerAcquirer();
         IntStream.range(0, 5).forEach(_ -> fillList(keys.createKey().getPublicKey()));
 
         assertThat(fillList(key)).isEqualTo(50);
@@ -53,6 +52,47 @@ class VoidedSpendsTest {
         List.copyOf(list.listEntries()).forEach(entry -> list.removeSpend(entry.spendId()));
 
         assertThat(fillList(unregisteredKey)).isEqualTo(50);
+    }
+
+    @Test
+    void spendsTakeSpaceByTheirInputs() {
+        inputCount = 8;
+
+        assertThat(fillList(registerAcquirer(), 1)).isEqualTo(VoidedSpends.MIN_ENTRIES_PER_MERCHANT);
+    }
+
+    @Test
+    void manyMerchantsAndAcquirersStayWithinThePartitionsBudget() {
+        PublicKey firstKey = registerAcquirer();
+
+        assertThat(fillList(firstKey, 50)).isEqualTo(125);
+        assertThat(fillList(registerAcquirer(), 50))
+                .as("the first acquirer leaves space")
+                .isEqualTo(21);
+        IntStream.range(0, 50).forEach(_ -> fillList(registerAcquirer()));
+        assertThat(list.listEntries()).hasSize(150);
+    }
+
+    @Test
+    void earlierRulesCountOnlyEntries() {
+        isVersion6 = false;
+        inputCount = 8;
+
+        assertThat(fillList(registerAcquirer(), 10)).isEqualTo(50 + 25 + 8 * 16);
+        assertThat(fillList(registerAcquirer())).isEqualTo(50);
+    }
+
+    private PublicKey registerAcquirer() {
+        PublicKey key = keys.createKey().getPublicKey();
+        acquirers.apply(
+                new Credit.AcquirerChange(
+                        key, new Operation.RegisterAcquirer(keys.createKey().getPublicKey(), key), 0),
+                1);
+        return key;
+    }
+
+    private int fillList(PublicKey reversalKey, int merchantCount) {
+        return IntStream.range(0, merchantCount).map(_ -> fillList(reversalKey)).sum();
     }
 
     /** Returns how many spends a new merchant of the acquirer with {@code reversalKey} can list. */
@@ -71,7 +111,10 @@ class VoidedSpendsTest {
                         keys.networkId,
                         owner.getPublicKey(),
                         0,
-                        List.of(new Input(Hash.ZERO, nextOffset++, 1)),
+                        Stream.generate(() -> new Input(Hash.createRandom(keys.random), 0, 1))
+                                .limit(inputCount)
+                                .sorted(Comparator.comparing(Input::lockId))
+                                .toList(),
                         new Payee.Account(merchant),
                         PaymentId.createRandom(1, keys.random))
                 .sign(owner);

@@ -1,0 +1,29 @@
+# An outage of the quorum exhausted a primary's heap
+
+**Found by** an independent tester, a model. Taps with eight inputs failed and were reversed. A primary with the least heap, 384 MiB, ran out of memory near 190,000 listed spends, and in some runs at each later start.
+
+## Cause
+
+The list of voided spends was limited to 262,144 entries, and an entry with eight inputs takes three times the heap of one with a single input. Two more ways led past the limit:
+each registered acquirer had a list of its own, and each merchant could always add 16 entries.
+
+## Fix
+
+Under rules version 6 an entry counts as 512 bytes and 256 for each input, so a list of single inputs holds as many as before. The registered acquirers share 1.5 lists, and that limit also ends the merchants' minimum.
+An acquirer stops at five times the free rest, so one alone leaves a sixth. Acquirers that the issuer has not registered have a budget of their own, so that they take nothing from the others.
+
+The limit decides the outcome of a logged command, so it is a constant, and does not follow the heap.
+
+## Rejected
+
+- Keeping the inputs in the history leaves the index by lock, which has an entry for each input too.
+- Packing the inputs saves about 40% (calculated), and bounds neither the acquirers nor the merchants.
+
+## Cost
+
+With eight inputs, the list is full at 78,000 spends. Terminals keep further reversals and repeat them, as they did at the old limit.
+Several acquirers that fail together now share 288 MiB, which with the caches is more than the least heap.
+
+## Test
+
+`VoidedSpendsTest` fills the list with large spends, with many merchants and with many acquirers, and requires the old limits under the old rules.
