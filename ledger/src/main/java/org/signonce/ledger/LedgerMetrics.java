@@ -87,6 +87,10 @@ final class LedgerMetrics {
                     "Times that the event loop has run a command or query again after a read of the history",
                     Partition::getRepetitionCount),
             new Gauge(
+                    "max_read_set_bytes",
+                    "The most history that has been in the heap for the commands of one step",
+                    Partition::getMaxReadSetBytes),
+            new Gauge(
                     "uncommitted_bytes",
                     "Log bytes that are not yet durable on both nodes",
                     partition -> partition.getLog().getUncommittedBytes()),

@@ -142,6 +142,55 @@ class RecoveryTest {
         assertThat(primary.getHaltReason().orElseThrow()).contains("diverged");
     }
 
+    /** With many payments, the mirror has a newer snapshot than the returned disk. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 200})
+    void returnedDiskOfThePrimaryDropsItsUncommittedTail(int laterPaymentCount) {
+        pay(3);
+        mirror.kill();
+        Certificate uncommitted = ledger.certify(ledger.createSpend(lock, 4000, 10, merchant));
+        new LedgerClient(ledger.clientEnvironment, ledger.directory, Duration.ZERO)
+                .submitCertificates(List.of(uncommitted), _ -> {});
+        ledger.simulation.runFor(Duration.ofSeconds(3));
+        SimulatedDisk firstDisk = primary.getDisk().copyDurable();
+        ledger.destroyDisk(primary);
+        ledger.start(mirror);
+        ledger.start(primary);
+        ledger.awaitReady();
+        pay(laterPaymentCount);
+        ledger.simulation.runFor(Duration.ofSeconds(3));
+
+        restartWithDisk(primary, firstDisk);
+        ledger.awaitReady();
+        pay(3);
+
+        assertReceiptsHold();
+        ledger.restartAll();
+        assertReceiptsHold();
+    }
+
+    @Test
+    void primaryKeepsCommittedBatchesThatARolledBackMirrorLacks() {
+        ledger.config = new LedgerConfig(0, 0, 0, 0);
+        ledger.restartAll();
+        SimulatedDisk mirrorPrefix = mirror.getDisk().copyDurable();
+        pay(3);
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 2);
+        SimulatedDisk abandonedBranch = primary.getDisk().copyDurable();
+        ledger.machines.forEach(SimulatedMachine::kill);
+        ledger.destroyDisk(primary);
+        restartWithDisk(mirror, mirrorPrefix);
+        ledger.start(primary);
+        ledger.simulation.runUntil(() -> ledger.isReady(primary), Duration.ofMinutes(1));
+        ledger.simulation.runFor(Duration.ofSeconds(1));
+
+        primary.setHaltAllowed(true);
+        restartWithDisk(primary, abandonedBranch);
+        ledger.simulation.runUntil(() -> !primary.isRunning(), Duration.ofMinutes(1));
+
+        assertThat(primary.getHaltReason().orElseThrow()).contains("diverged");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"ledger-history", "ledger-state"})
     void lostDerivedFileIsRebuiltFromTheLog(String filePrefix) {

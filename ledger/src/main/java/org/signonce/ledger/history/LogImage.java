@@ -58,7 +58,8 @@ final class LogImage {
             return new byte[0];
         }
         long hint = findRecord(offset) != null ? offset : knownPosition;
-        position = hint <= offset ? Math.max(position, hint) : position;
+        // The record of the hint may have been discarded.
+        position = hint > position && hint <= offset && findRecord(hint) != null ? hint : position;
         ByteBuffer output = ByteBuffer.allocate(length);
         while (output.hasRemaining()) {
             byte[] payload = findRecord(position);

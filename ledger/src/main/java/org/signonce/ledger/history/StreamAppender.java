@@ -61,6 +61,11 @@ public final class StreamAppender {
         return sizeBytes;
     }
 
+    /** Returns the size up to which the writes are queued. */
+    public long getFlushedBytes() {
+        return flushedBytes;
+    }
+
     /** Returns the offset of the oldest byte in memory. */
     public long getRecentStart() {
         return recentStart;

@@ -48,6 +48,11 @@ public record LogTail(long recordPosition, long endPosition, int checksum) {
         return recordPosition < endPosition;
     }
 
+    /** Returns the record that stores {@code command} after the same tail as {@code record}. */
+    public static byte[] replaceCommand(byte[] record, byte[] command) {
+        return new LogTail(0, 0, ByteBuffer.wrap(record).getInt()).createNextRecord(command);
+    }
+
     public static byte[] extractCommand(byte[] record) {
         return Arrays.copyOfRange(record, Integer.BYTES, record.length);
     }

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * The command log of a partition's primary. A command is committed when it is durable here and on the mirror.
  *
  * <p>Only records that are durable here are sent, so one log is always a prefix of the other. Recovery therefore takes
- * the longer one, and halts if neither is a prefix of the other.
+ * the longer one, and halts if neither is a prefix of the other. The uncommitted tail of a disk that was once replaced is
+ * dropped before that.
  */
 public final class MirroredLog {
 
@@ -263,7 +264,6 @@ public final class MirroredLog {
         switch (result) {
             case CallResult.Success<R>(R value) -> {
                 isMirrorReachable = true;
-                backoff.reset();
                 onSuccess.accept(value);
             }
             case CallResult.Failure<R> failure -> {
@@ -334,6 +334,7 @@ public final class MirroredLog {
     }
 
     private void onMirrored(long position) {
+        backoff.reset();
         mirroredPosition = position;
         isSenderIdle = true;
         maybeSendRecords();
@@ -379,7 +380,8 @@ public final class MirroredLog {
     public IllegalStateException createDivergence(long mirrorEndPosition) {
         return new IllegalStateException(
                 ("the logs of partition=%d have diverged: the primary ends at position=%d and the mirror at"
-                                + " position=%d; a second primary is running, or both disks were replaced")
+                                + " position=%d; a second primary is running, both disks were replaced, or"
+                                + " the primary has a disk from before its last replacement")
                         .formatted(partition, log.getEndPosition(), mirrorEndPosition));
     }
 }

@@ -3,6 +3,8 @@ package org.signonce.ledger.replica;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -77,6 +79,12 @@ final class Archiver {
     /** The log before this position is in the archive, or is left to a search. */
     private long archivedLogBytes;
 
+    /** On a primary, what is committed and written. No snapshot covers it for as long as a batch stays open. */
+    private long committedLogPosition;
+
+    private HistoryExtent committedExtent = new HistoryExtent(0, 0, 0);
+    private final List<Runnable> idleWaiters = new ArrayList<>();
+
     Archiver(Environment environment, StreamStore store, Supplier<SnapshotHead> head, IoQueue queue) {
         this.environment = environment;
         this.store = store;
@@ -107,6 +115,21 @@ final class Archiver {
     void requestSearch(boolean isExpected) {
         isSearchDue = true;
         completeness = isExpected ? Completeness.INCOMPLETE : completeness;
+        runStepIfIdle();
+    }
+
+    void setCommitted(long logPosition, HistoryExtent extent) {
+        committedLogPosition = logPosition;
+        committedExtent = extent;
+    }
+
+    /** Runs {@code onIdle} once no file is due for the archive, or the archive has failed. */
+    void awaitIdle(Runnable onIdle) {
+        idleWaiters.add(onIdle);
+        runStepIfIdle();
+    }
+
+    private void runStepIfIdle() {
         if (idleTimer != null) {
             idleTimer.cancel();
             runStep();
@@ -147,7 +170,7 @@ final class Archiver {
                 .filter(file -> file.equals(store.getFile(StreamId.LOG, file.start())))
                 .map(file -> new Placement(StreamId.LOG, file, file.end(), archive));
         Optional<Placement> due = Stream.concat(derivedFiles, logFiles)
-                .filter(placement -> placement.end() <= getArchiveLimit(placement.stream()))
+                .filter(placement -> belongsInArchive(placement.stream(), placement.file()))
                 .findFirst();
         if (due.isEmpty()) {
             archiveError = null;
@@ -172,15 +195,25 @@ final class Archiver {
         continueSearch(/* isIdle= */ archiveError != null);
     }
 
-    /** A restart replays the log from the snapshot on, so that part stays in the data directory. */
-    private long getArchiveLimit(StreamId stream) {
-        long sizeBytes = stream.equals(StreamId.LOG)
-                ? Math.max(head.get().getPosition(), store.getLog().getStartPosition())
-                : head.get().extent().getSizeBytes(stream);
-        return sizeBytes - store.getSetup().localBytes();
+    /** A restart appends to the derived file in which the snapshot ends, so that one stays in the data directory. */
+    private boolean belongsInArchive(StreamId stream, BlockFile file) {
+        long minCommittedBytes = file.end() + store.getSetup().localBytes();
+        if (stream.equals(StreamId.LOG)) {
+            long committedPosition = store.getSetup().isPrimary()
+                    ? Math.max(committedLogPosition, store.getLog().getStartPosition())
+                    : store.getLog().getDurablePosition();
+            return Math.max(head.get().getPosition(), committedPosition) >= minCommittedBytes;
+        }
+        long snapshotBytes = head.get().extent().getSizeBytes(stream);
+        return Math.max(snapshotBytes, committedExtent.getSizeBytes(stream)) >= minCommittedBytes
+                && (snapshotBytes <= file.start() || snapshotBytes >= file.end());
     }
 
     private void continueSearch(boolean isIdle) {
+        if (isIdle) {
+            idleWaiters.forEach(environment::execute);
+            idleWaiters.clear();
+        }
         // No node keeps the streams of an earlier lineage.
         if (searches.removeIf(search -> !search.stream().equals(StreamId.LOG)
                 && search.stream().lineage() != head.get().extent().lineage())) {
@@ -219,7 +252,7 @@ final class Archiver {
     private void copyLastFile(Search search, boolean isIdle) {
         completeness = Completeness.INCOMPLETE;
         BlockFile file = store.getFile(search.stream(), search.end() - 1);
-        if (file.end() > getArchiveLimit(search.stream())) {
+        if (!belongsInArchive(search.stream(), file)) {
             placeFile(new Placement(search.stream(), file, search.end(), localDisk), this::finishCopy);
         } else if (isArchivePresent) {
             placeFile(new Placement(search.stream(), file, file.end(), archive), this::finishCopy);
@@ -263,7 +296,7 @@ final class Archiver {
     }
 
     private void placeFile(Placement placement, Consumer<CallResult<?>> callback) {
-        store.submit(queue, _ -> tryFreeSource(placement), result -> {
+        store.submit(queue, reader -> !hasStaleCopy(reader, placement) && tryFreeSource(placement), result -> {
             if (result instanceof CallResult.Success<Boolean>(Boolean isPlaced) && !isPlaced) {
                 copyPieces(placement, placement.file().start(), callback);
             } else {
@@ -301,6 +334,18 @@ final class Archiver {
             }
         }
         return offset + bytes.length;
+    }
+
+    /** An archive can outlive the data directories, and then hold intact files of a log that both nodes have lost. */
+    private boolean hasStaleCopy(StreamReader reader, Placement placement) {
+        for (long offset = placement.file().start(); offset < placement.end(); offset += PIECE_BYTES) {
+            int length = (int) Math.min(PIECE_BYTES, placement.end() - offset);
+            byte[] copy = reader.readFile(placement.target(), placement.file(), offset, length);
+            if (!Arrays.equals(copy, reader.readAvailable(placement.stream(), offset, copy.length))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns false, and deletes nothing, unless the target holds an intact copy. */

@@ -101,6 +101,19 @@ public final class HistoryReplica implements StorageScrubber.Repairer {
         indexBuilder.onSnapshotChanged();
     }
 
+    /**
+     * Lets files move to the archive before a snapshot covers them. The log before {@code logPosition} must be committed, and
+     * {@code extent} must be derived from that part, be written, and not exceed the extent of a snapshot that is being saved.
+     */
+    public void setCommitted(long logPosition, HistoryExtent extent) {
+        archiver.setCommitted(logPosition, extent);
+    }
+
+    /** Runs {@code onArchived} once the archive has taken all that it can. */
+    public void awaitArchived(Runnable onArchived) {
+        archiver.awaitIdle(onArchived);
+    }
+
     /** Passes the part of this node's derived streams that the peer holds to {@code callback}, if the peer reports one. */
     public void findMirroredExtent(Consumer<HistoryExtent> callback) {
         Endpoint peer = store.getSetup().peer();

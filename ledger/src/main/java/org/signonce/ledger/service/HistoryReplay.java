@@ -40,6 +40,8 @@ final class HistoryReplay {
     /** The position after {@link #runs}. */
     private long logPosition;
 
+    private boolean isCommandInterrupted;
+
     /** @param base null for a replay from genesis */
     HistoryReplay(Partition partition, SnapshotStore.@Nullable Content base, Checkpoint end, StagedBlocks staged) {
         this.end = end;
@@ -68,7 +70,7 @@ final class HistoryReplay {
                         "the replay has derived %s, expected %s".formatted(history.getExtent(), end.extent()));
             }
             long endOffset = isApplied ? expectedBytes : BlockFile.toBlockStart(derived.getSizeBytes());
-            if (runs.isEmpty() && derived.getRecentStart() < endOffset) {
+            if (!isCommandInterrupted && derived.getRecentStart() < endOffset) {
                 staged.comparePiece(reader, derived, endOffset, hasGap);
                 return true;
             }
@@ -94,8 +96,12 @@ final class HistoryReplay {
                 logPosition = entry.getNextPosition();
             }
         }
-        while (!runs.isEmpty()) {
+        // A command of a few bytes can append much history, which stays in memory until it is compared.
+        long maxHistoryBytes = history.getSizeBytes() + Partition.MAX_REPLAY_STEP_BYTES;
+        while (!runs.isEmpty() && history.getSizeBytes() < maxHistoryBytes) {
+            isCommandInterrupted = true;
             history.runBlocking(reader, () -> state.finishRun(state.applyItems(runs.element())));
+            isCommandInterrupted = false;
             runs.remove();
         }
     }

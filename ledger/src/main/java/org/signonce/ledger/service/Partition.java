@@ -1,14 +1,16 @@
 package org.signonce.ledger.service;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.DataNotLoaded;
 import org.signonce.ledger.history.DiskSpace;
+import org.signonce.ledger.history.HistoryExtent;
 import org.signonce.ledger.history.StreamStore;
 import org.signonce.ledger.log.LogTail;
 import org.signonce.ledger.log.MirroredLog;
@@ -42,6 +44,12 @@ public final class Partition {
     private static final Logger LOGGER = LoggerFactory.getLogger(Partition.class);
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final Duration ARCHIVE_REPORT_INTERVAL = Duration.ofSeconds(1);
+
+    /** A step of a replay ends after the command with which it has loaded and appended this much history. */
+    static final int MAX_REPLAY_STEP_BYTES = 4 << 20;
+
+    private record LoggedCommand(RecordLog.Entry entry, CommandProgress run) {}
 
     private final Environment environment;
     private final PartitionSetup setup;
@@ -124,6 +132,10 @@ public final class Partition {
 
     public long getRepetitionCount() {
         return history.getRepetitionCount();
+    }
+
+    public long getMaxReadSetBytes() {
+        return history.getMaxReadSetBytes();
     }
 
     HistoryLoader createLoader() {
@@ -348,8 +360,12 @@ public final class Partition {
                             snapshots.requestSave();
                         }
                         recoveryCheckpoint = null;
+                        if (selection.wasBehindMirror()) {
+                            execute(DivergentTail.TAKEOVER_MARKER);
+                        }
                         maybeStartVersion4();
                         isServing = true;
+                        reportCommittedPeriodically();
                         onRecovered.run();
                     });
         };
@@ -366,32 +382,72 @@ public final class Partition {
                 Runnable::run);
     }
 
+    private void reportCommittedPeriodically() {
+        Runnable report = prepareCommittedReport(log.getTail().endPosition());
+        log.awaitCommitted(() -> historyWrites.run(() -> {}, () -> {
+            report.run();
+            environment.schedule(ARCHIVE_REPORT_INTERVAL, this::reportCommittedPeriodically);
+        }));
+    }
+
+    /** Returns what to run once {@code logPosition}, at which the state is, is committed and the queued history is written. */
+    private Runnable prepareCommittedReport(long logPosition) {
+        HistoryExtent extent = snapshots.isSaving() ? replica.getHead().extent() : history.getFlushedExtent();
+        return () -> replica.setCommitted(logPosition, extent);
+    }
+
     private void replayRecords(List<RecordLog.Entry> entries, long committedPosition, Runnable onApplied) {
-        List<Command> commands = entries.stream()
-                .map(entry -> decodeCommand(LogTail.extractCommand(entry.payload())))
-                .toList();
-        List<CommandProgress> runs = IntStream.range(0, commands.size())
-                .mapToObj(index -> new CommandProgress(
-                        commands.get(index), entries.get(index).position()))
-                .toList();
-        int[] appliedCount = {0};
-        Supplier<Runnable> applyRemaining = () -> {
-            for (; appliedCount[0] < commands.size(); appliedCount[0]++) {
-                Command command = commands.get(appliedCount[0]);
-                RecordLog.Entry entry = entries.get(appliedCount[0]);
-                state.prefetch(command);
-                CommandProgress run = runs.get(appliedCount[0]);
-                state.finishRun(history.runChange(() -> state.applyItems(run)));
-                recoveryCheckpoint = new HistoryReplay.Checkpoint(entry.getNextPosition(), history.getExtent());
-                if (command instanceof Command.CloseBatch && entry.getNextPosition() <= committedPosition) {
-                    maybeSaveSnapshot(LogTail.of(entry), Runnable::run);
-                }
+        Deque<LoggedCommand> remaining = new ArrayDeque<>();
+        for (RecordLog.Entry entry : entries) {
+            Command command = decodeCommand(LogTail.extractCommand(entry.payload()));
+            remaining.add(new LoggedCommand(entry, new CommandProgress(command, entry.position())));
+        }
+        runReplayStep(remaining, committedPosition, onApplied);
+    }
+
+    /** The size of a record does not bound its history: {@code ExpireHolds} has one byte, and reads 1,024 spends. */
+    private void runReplayStep(Deque<LoggedCommand> remaining, long committedPosition, Runnable onApplied) {
+        if (remaining.isEmpty()) {
+            onApplied.run();
+            return;
+        }
+        Runnable nextStep = () -> runReplayStep(remaining, committedPosition, onApplied);
+        prefetch(remaining.stream().map(logged -> logged.run().getCommand()).toList(), readSet -> {
+            long maxBytes = readSet.getSizeBytes() + history.getAppendedBytes() + MAX_REPLAY_STEP_BYTES;
+            Supplier<Long> applyCommands = () -> {
+                long position;
+                do {
+                    replayCommand(remaining.element(), committedPosition);
+                    position = remaining.remove().entry().getNextPosition();
+                } while (!remaining.isEmpty() && history.getLoadedBytes() + history.getAppendedBytes() < maxBytes);
+                return position;
+            };
+            computeUntilSuccess(
+                    readSet, applyCommands, position -> finishReplayStep(position, committedPosition, nextStep));
+        });
+    }
+
+    private void replayCommand(LoggedCommand logged, long committedPosition) {
+        CommandProgress run = logged.run();
+        long nextPosition = logged.entry().getNextPosition();
+        state.prefetch(run.getCommand());
+        state.finishRun(history.runChange(() -> state.applyItems(run)));
+        recoveryCheckpoint = new HistoryReplay.Checkpoint(nextPosition, history.getExtent());
+        if (run.getCommand() instanceof Command.CloseBatch && nextPosition <= committedPosition) {
+            maybeSaveSnapshot(LogTail.of(logged.entry()), Runnable::run);
+        }
+    }
+
+    /** Waiting for the writes bounds the history that is only in memory, and waiting for the archive that in the data directory. */
+    private void finishReplayStep(long position, long committedPosition, Runnable onFinished) {
+        Runnable report = position <= committedPosition ? prepareCommittedReport(position) : () -> {};
+        historyWrites.run(() -> {}, () -> {
+            report.run();
+            if (diskSpace.getLevel() == DiskSpace.Level.SUFFICIENT) {
+                onFinished.run();
+            } else {
+                replica.awaitArchived(onFinished);
             }
-            return onApplied;
-        };
-        // Waiting for the writes bounds the history that is only in memory.
-        prefetch(
-                commands,
-                readSet -> computeUntilSuccess(readSet, applyRemaining, next -> historyWrites.run(() -> {}, next)));
+        });
     }
 }

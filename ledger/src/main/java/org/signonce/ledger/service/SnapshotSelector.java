@@ -2,13 +2,11 @@ package org.signonce.ledger.service;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.ledger.history.BlockFile;
 import org.signonce.ledger.history.HistoryExtent;
-import org.signonce.ledger.history.HistoryMethods;
 import org.signonce.ledger.history.StagedBlocks;
 import org.signonce.ledger.history.StreamId;
 import org.signonce.ledger.history.StreamReader;
@@ -34,20 +32,21 @@ import org.slf4j.LoggerFactory;
 final class SnapshotSelector {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSelector.class);
 
-    /** Each record starts with the checksum of the one before it, so the ends of two logs stand for the whole logs. */
-    private static final int COMPARED_BYTES = 1 << 20;
+    private static final int PIECE_BYTES = 1 << 20;
 
     /**
      * @param content null for a replay from genesis
      * @param committedPosition a position up to which the log is known to be committed
      * @param uncommittedPosition a position from which on it is known not to be
+     * @param wasBehindMirror whether this disk is new or old, so that another one may hold an uncommitted tail
      */
     record Selection(
             SnapshotHead head,
             SnapshotStore.@Nullable Content content,
             long committedPosition,
             long uncommittedPosition,
-            boolean hasMirrorOtherLineage) {}
+            boolean hasMirrorOtherLineage,
+            boolean wasBehindMirror) {}
 
     private final Environment environment;
     private final StreamStore store;
@@ -60,6 +59,7 @@ final class SnapshotSelector {
     private SnapshotHead mirrorHead = SnapshotHead.createEmpty(0);
     private long committedPosition;
     private boolean isMirrorComplete;
+    private boolean wasBehindMirror;
 
     SnapshotSelector(
             Environment environment,
@@ -107,36 +107,25 @@ final class SnapshotSelector {
         isMirrorComplete = status.isComplete();
         readUsableSnapshot(own -> {
             SnapshotHead ownHead = own.map(SnapshotStore.Content::head).orElse(SnapshotHead.createEmpty(0));
-            if (status.isComplete() && mirrorHead.getPosition() > ownHead.getPosition()) {
-                compareLogs(mirror, () -> copySnapshot(ownHead));
-            } else {
-                finish(own);
-            }
+            // Copying a snapshot can drop the local log, and a replay can save one, so the log must agree with the
+            // mirror's.
+            var divergentTail = new DivergentTail(environment, store, queue, mirror, ownHead.getPosition());
+            divergentTail.tryDiscard(committedPosition, result -> {
+                if (result instanceof CallResult.Failure<Boolean> failure) {
+                    retry(failure);
+                    return;
+                }
+                if (!result.getOrThrow()) {
+                    throw log.createDivergence(committedPosition);
+                }
+                wasBehindMirror |= store.getLog().getEndPosition() < committedPosition;
+                if (status.isComplete() && mirrorHead.getPosition() > ownHead.getPosition()) {
+                    copySnapshot(ownHead);
+                } else {
+                    finish(own);
+                }
+            });
         });
-    }
-
-    /** Copying a snapshot can drop the local log, which must therefore be a prefix of the mirror's. */
-    private void compareLogs(Endpoint mirror, Runnable onEqual) {
-        long end = Math.min(store.getLog().getEndPosition(), committedPosition);
-        int length = (int) Math.min(end, COMPARED_BYTES);
-        var range = new HistoryMethods.Range(StreamId.LOG, end - length, length);
-        environment
-                .getNetwork()
-                .call(mirror, HistoryMethods.READ_STREAM, range, SnapshotMethods.CALL_TIMEOUT, result -> {
-                    switch (result) {
-                        case CallResult.Success<byte[]>(byte[] remote) ->
-                            queue.submit(
-                                    () -> store.callBlocking(reader ->
-                                            reader.readAvailable(StreamId.LOG, range.offset(), remote.length)),
-                                    local -> {
-                                        if (!Arrays.equals(local, 0, local.length, remote, 0, local.length)) {
-                                            throw log.createDivergence(committedPosition);
-                                        }
-                                        onEqual.run();
-                                    });
-                        case CallResult.Failure<byte[]> failure -> retry(failure);
-                    }
-                });
     }
 
     private void copySnapshot(SnapshotHead ownHead) {
@@ -208,8 +197,8 @@ final class SnapshotSelector {
     }
 
     private static boolean isReadable(StreamReader reader, StreamId stream, long start, long end) {
-        for (long offset = start; offset < end; offset += COMPARED_BYTES) {
-            int length = (int) Math.min(COMPARED_BYTES, end - offset);
+        for (long offset = start; offset < end; offset += PIECE_BYTES) {
+            int length = (int) Math.min(PIECE_BYTES, end - offset);
             if (reader.readAvailable(stream, offset, length).length < length) {
                 return false;
             }
@@ -262,7 +251,8 @@ final class SnapshotSelector {
                 committedPosition,
                 isMirrorIntact(head) ? committedPosition : Long.MAX_VALUE,
                 mirrorHead.getPosition() > 0
-                        && mirrorHead.extent().lineage() != head.extent().lineage()));
+                        && mirrorHead.extent().lineage() != head.extent().lineage(),
+                wasBehindMirror));
     }
 
     /** Returns false if the mirror shows a sign of a lost disk, given this node's snapshot. */

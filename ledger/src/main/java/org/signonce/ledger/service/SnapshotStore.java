@@ -110,6 +110,10 @@ final class SnapshotStore {
         return Math.max(maxSizeBytes, lastSizeBytes);
     }
 
+    boolean isSaving() {
+        return isSaving;
+    }
+
     void requestSave() {
         isRequested = true;
     }

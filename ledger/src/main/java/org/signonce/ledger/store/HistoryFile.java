@@ -55,6 +55,7 @@ public final class HistoryFile {
     private long blockingLookupCount;
     private long repetitionCount;
     private long itemStartBytes;
+    private long maxReadSetBytes;
 
     /** Without {@code log} and {@code writes}, it is for {@link #runBlocking} only, and just {@link #getAppenders} hold what is appended. */
     public HistoryFile(StreamStore store, @Nullable MirroredLog log, HistoryExtent extent, @Nullable IoQueue writes) {
@@ -75,6 +76,26 @@ public final class HistoryFile {
 
     public HistoryExtent getExtent() {
         return new HistoryExtent(lineage, blobs.getSizeBytes(), keys.getSizeBytes());
+    }
+
+    /** Returns the part of {@link #getExtent} whose writes are queued. */
+    public HistoryExtent getFlushedExtent() {
+        return new HistoryExtent(lineage, blobs.getFlushedBytes(), keys.getFlushedBytes());
+    }
+
+    /** Returns the size of both derived streams. */
+    public long getAppendedBytes() {
+        return blobs.getSizeBytes() + keys.getSizeBytes();
+    }
+
+    /** Returns the size of the {@link ReadSet} of the computation in progress. */
+    public long getLoadedBytes() {
+        return readSet == null ? 0 : readSet.getSizeBytes();
+    }
+
+    /** Returns the most heap that the {@link ReadSet} of one change has taken. */
+    public long getMaxReadSetBytes() {
+        return maxReadSetBytes;
     }
 
     /** Returns how often the event loop had to read from the disk, because a command made a lookup that was not prefetched. */
@@ -155,7 +176,9 @@ public final class HistoryFile {
      * DataNotLoaded} only for history that must come from the peer.
      */
     public <T> T runChange(Supplier<T> change) {
-        return run(readSet, /* canRepeat= */ false, change);
+        T result = run(readSet, /* canRepeat= */ false, change);
+        maxReadSetBytes = Math.max(maxReadSetBytes, getLoadedBytes());
+        return result;
     }
 
     /** Runs {@code change} off the event loop, for a history that no other thread uses. Every lookup blocks on {@code reader}. */

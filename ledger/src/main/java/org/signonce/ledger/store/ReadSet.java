@@ -14,6 +14,9 @@ import org.signonce.ledger.log.MirroredLog;
 
 /** The history that has been loaded for one computation. The event loop and a loading thread use it in turn. */
 public final class ReadSet implements HistorySource {
+    /** The map's node and slot, the key and the array's header. */
+    private static final int ENTRY_OVERHEAD_BYTES = 80;
+
     private record BlobPart(long pointer, int offset, int length) {}
 
     private final StreamAppender blobs;
@@ -23,6 +26,7 @@ public final class ReadSet implements HistorySource {
     private final Map<Long, byte[]> commandsByPosition = new HashMap<>();
     private final Map<PointerQuery, Long> pointersByQuery = new HashMap<>();
     private final List<Function<HistorySource, ?>> missedLookups = new ArrayList<>();
+    private long sizeBytes;
 
     /** Present only while another thread loads. */
     private @Nullable StreamReader reader;
@@ -35,14 +39,15 @@ public final class ReadSet implements HistorySource {
     @Override
     public byte[] readBlob(long pointer) {
         return blobsByPointer.computeIfAbsent(
-                pointer, _ -> HistoryFile.readBlob(this::readBytes, blobs.getSizeBytes(), pointer));
+                pointer, _ -> countBytes(HistoryFile.readBlob(this::readBytes, blobs.getSizeBytes(), pointer)));
     }
 
     @Override
     public byte[] readBlobPart(long pointer, int offset, int length) {
         return partsByLocation.computeIfAbsent(
                 new BlobPart(pointer, offset, length),
-                _ -> HistoryFile.readBlobPart(this::readBytes, blobs.getSizeBytes(), pointer, offset, length));
+                _ -> countBytes(
+                        HistoryFile.readBlobPart(this::readBytes, blobs.getSizeBytes(), pointer, offset, length)));
     }
 
     @Override
@@ -54,7 +59,7 @@ public final class ReadSet implements HistorySource {
     public byte[] readCommand(long position) {
         return commandsByPosition.computeIfAbsent(position, _ -> {
             byte[] command = reader == null && log != null ? log.findUncommittedCommand(position) : null;
-            return command != null ? command : MirroredLog.readCommand(requireReader(), position);
+            return countBytes(command != null ? command : MirroredLog.readCommand(requireReader(), position));
         });
     }
 
@@ -63,6 +68,12 @@ public final class ReadSet implements HistorySource {
         partsByLocation.clear();
         commandsByPosition.clear();
         pointersByQuery.clear();
+        sizeBytes = 0;
+    }
+
+    /** Returns an estimate of its heap. */
+    public long getSizeBytes() {
+        return sizeBytes + (long) pointersByQuery.size() * ENTRY_OVERHEAD_BYTES;
     }
 
     int getBlobCount() {
@@ -89,6 +100,11 @@ public final class ReadSet implements HistorySource {
         }
         missedLookups.clear();
         return this;
+    }
+
+    private byte[] countBytes(byte[] loaded) {
+        sizeBytes += ENTRY_OVERHEAD_BYTES + loaded.length;
+        return loaded;
     }
 
     private byte[] readBytes(long offset, int length) {
