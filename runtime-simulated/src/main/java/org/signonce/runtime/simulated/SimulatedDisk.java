@@ -4,8 +4,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,10 +22,12 @@ import org.signonce.runtime.storage.DiskFile;
 /** An in-memory directory that distinguishes visible from durable state and injects I/O errors. */
 public final class SimulatedDisk implements Disk {
     private static final double[] KEEP_PROBABILITIES = {0, 0, 0.5, 0.9, 1};
+    private static final int PAGE_BYTES = 4096;
 
     private final Map<String, SimulatedFile> visibleFiles = new TreeMap<>();
     private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<Consumer<Map<String, SimulatedFile>>> unsyncedEntries = new ArrayList<>();
+    private final IdentityHashMap<SimulatedFile, BitSet> unreadablePages = new IdentityHashMap<>();
     private int operationsUntilCrash = -1;
     private int operationsUntilFailure;
     private int remainingFailureCount;
@@ -79,6 +84,14 @@ public final class SimulatedDisk implements Disk {
             throw new IllegalArgumentException("file %s has no byte at offset %d".formatted(fileName, offset));
         }
         file.flipBit(offset);
+    }
+
+    /** Fails each read, and each partial write, of the 4 KiB page that holds {@code offset}, until a write replaces that page. */
+    public void makeUnreadable(String fileName, int offset) {
+        corruptByte(fileName, offset);
+        unreadablePages
+                .computeIfAbsent(visibleFiles.get(fileName), _ -> new BitSet())
+                .set(offset / PAGE_BYTES);
     }
 
     /** Returns 0 if the file does not exist. */
@@ -249,6 +262,7 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void read(long offset, ByteBuffer target) throws IOException {
             requireOpen();
+            requireReadable(offset, Math.min(file.getSize(), offset + target.remaining()));
             file.read(offset, target, readsDurable);
         }
 
@@ -257,6 +271,12 @@ public final class SimulatedDisk implements Disk {
             requireOpen();
             injectFailure();
             countOperation();
+            BitSet pages = unreadablePages.get(file);
+            long endOffset = offset + source.remaining();
+            if (pages != null && Math.ceilDiv(offset, PAGE_BYTES) < endOffset / PAGE_BYTES) {
+                pages.clear((int) Math.ceilDiv(offset, PAGE_BYTES), (int) (endOffset / PAGE_BYTES));
+            }
+            requireReadable(offset, endOffset);
             if (isFull) {
                 file.write(offset, source.slice(source.position(), source.remaining() / 2));
                 throw new InjectedIoException("No space left on device");
@@ -298,9 +318,17 @@ public final class SimulatedDisk implements Disk {
             isClosed = true;
         }
 
+        private void requireReadable(long offset, long endOffset) throws InjectedIoException {
+            BitSet pages = unreadablePages.get(file);
+            int pageIndex = pages == null || offset >= endOffset ? -1 : pages.nextSetBit((int) (offset / PAGE_BYTES));
+            if (pageIndex >= 0 && (long) pageIndex * PAGE_BYTES < endOffset) {
+                throw new InjectedIoException("Input/output error");
+            }
+        }
+
         private void requireOpen() throws IOException {
             if (isClosed) {
-                throw new IOException("the file is closed");
+                throw new ClosedChannelException();
             }
         }
     }
