@@ -49,6 +49,7 @@ import org.signonce.simulator.network.Testbed;
 final class StoredNetwork {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+    private static final String ARCHIVE_SUFFIX = ".archive";
     private static final long SEED = 1;
     private static final long LOCK_LIFETIME_MILLIS = 3_600_000;
     private static final Method<Empty, ShardMap> READ_MAP =
@@ -192,14 +193,10 @@ final class StoredNetwork {
         testbed.hosts.forEach(Host::beginOutage);
         for (SimulatedMachine machine : listMachines()) {
             machine.losePower();
-            Path dataDirectory = Files.createDirectories(
-                    directory.resolve(machine.getEndpoint().host()));
-            for (String fileName : machine.getDisk().listFiles()) {
-                try (DiskFile file = machine.getDisk().open(fileName)) {
-                    ByteBuffer content = ByteBuffer.allocate((int) file.getSize());
-                    file.read(0, content);
-                    Files.write(dataDirectory.resolve(fileName), content.array());
-                }
+            String host = machine.getEndpoint().host();
+            saveDisk(machine.getDisk(), directory.resolve(host));
+            if (!machine.getSecondDisk().listFiles().isEmpty()) {
+                saveDisk(machine.getSecondDisk(), directory.resolve(host + ARCHIVE_SUFFIX));
             }
         }
         for (NetworkDirectory.Operator operator : testbed.directory.operators()) {
@@ -211,18 +208,13 @@ final class StoredNetwork {
     /** Replaces every disk and shard map with those of {@link #save}. No server may have started. */
     void load(Path directory) throws IOException {
         for (SimulatedMachine machine : listMachines()) {
+            String host = machine.getEndpoint().host();
             var disk = new SimulatedDisk();
-            try (Stream<Path> paths =
-                    Files.list(directory.resolve(machine.getEndpoint().host()))) {
-                for (Path path : paths.sorted().toList()) {
-                    try (DiskFile file = disk.open(path.getFileName().toString())) {
-                        file.write(0, ByteBuffer.wrap(Files.readAllBytes(path)));
-                        file.sync();
-                    }
-                }
-            }
-            disk.syncDirectory();
+            loadDisk(directory.resolve(host), disk);
             machine.replaceDisk(disk);
+            if (Files.exists(directory.resolve(host + ARCHIVE_SUFFIX))) {
+                loadDisk(directory.resolve(host + ARCHIVE_SUFFIX), machine.getSecondDisk());
+            }
         }
         for (NetworkDirectory.Operator operator : testbed.directory.operators()) {
             ShardMap map = ShardMap.CODEC.decode(
@@ -238,6 +230,29 @@ final class StoredNetwork {
                         version == map.version() ? map : new ShardMap(version, genesis.nodes(), genesis.shards()));
             }
         }
+    }
+
+    private static void saveDisk(SimulatedDisk disk, Path directory) throws IOException {
+        Files.createDirectories(directory);
+        for (String fileName : disk.listFiles()) {
+            try (DiskFile file = disk.open(fileName)) {
+                ByteBuffer content = ByteBuffer.allocate((int) file.getSize());
+                file.read(0, content);
+                Files.write(directory.resolve(fileName), content.array());
+            }
+        }
+    }
+
+    private static void loadDisk(Path directory, SimulatedDisk disk) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            for (Path path : paths.sorted().toList()) {
+                try (DiskFile file = disk.open(path.getFileName().toString())) {
+                    file.write(0, ByteBuffer.wrap(Files.readAllBytes(path)));
+                    file.sync();
+                }
+            }
+        }
+        disk.syncDirectory();
     }
 
     private List<SimulatedMachine> listMachines() {
