@@ -67,7 +67,7 @@ final class TlsContexts {
             }
             // The CA identifies the server, so the host name is not checked and a node may change its address.
             SslContextBuilder builder = SslContextBuilder.forClient()
-                    .trustManager(verifier.authorities())
+                    .trustManager(new ServerTrustManager(verifier.authorities()))
                     .endpointIdentificationAlgorithm(null);
             TlsIdentity current = identity;
             if (current != null) {

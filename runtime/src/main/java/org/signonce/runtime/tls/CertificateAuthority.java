@@ -41,8 +41,8 @@ public final class CertificateAuthority {
 
     private static final Duration LIFETIME = Duration.ofDays(DEFAULT_LIFETIME_DAYS);
 
-    /** Certificates are backdated so that a peer with a slow wall clock accepts them. */
-    private static final Duration BACKDATING = Duration.ofDays(365);
+    /** The start of every certificate, so that a peer accepts it even after its wall clock was reset. */
+    private static final Instant VALIDITY_START = Instant.EPOCH;
 
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -124,7 +124,7 @@ public final class CertificateAuthority {
             X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
                     issuer == null ? subject : createName(issuer.getOrganization(), issuer.getName()),
                     new BigInteger(127, RANDOM).add(BigInteger.ONE),
-                    Date.from(now.minus(BACKDATING)),
+                    Date.from(VALIDITY_START),
                     Date.from(now.plus(lifetime)),
                     subject,
                     keys.getPublic());

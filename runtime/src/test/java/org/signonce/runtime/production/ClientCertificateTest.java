@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class ClientCertificateTest {
     @Test
     void shouldEndAConnectionWhoseHandshakeSawAWrongClock() {
-        var now = new AtomicReference<>(Instant.EPOCH);
+        var now = new AtomicReference<>(Instant.EPOCH.minusSeconds(1));
         var certificate = new ClientCertificate(
                 new TlsContexts(null), TransportFixture.ALPHA.issue("a").certificate(), now::get);
         assertThat(certificate.hasTrustChanged()).isFalse();

@@ -16,6 +16,7 @@ import java.security.cert.Certificate;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -77,14 +78,32 @@ class TlsContextsTest {
                         failure -> assertThat(failure.message()).contains("TLS handshake failed"));
     }
 
+    @Test
+    void shouldTrustAServerWhoseCertificateStartsAfterTheClientsClock() throws Exception {
+        fixture.startServer(
+                issueIdentity(Instant.parse("2190-01-01T00:00:00Z"), Instant.parse("2200-01-01T00:00:00Z")), 0);
+
+        assertThat(fixture.call(fixture.createEnvironment(null), IDENTIFY, "")).isInstanceOf(CallResult.Success.class);
+    }
+
+    @Test
+    void shouldIssueCertificatesThatAResetClockAccepts() {
+        assertThat(List.of(ALPHA.getCertificate(), ALPHA.issue("a").certificate()))
+                .allMatch(certificate -> certificate.getNotBefore().toInstant().equals(Instant.EPOCH));
+    }
+
     private TlsIdentity issueUntil(Instant expiry) throws Exception {
+        return issueIdentity(Instant.EPOCH, expiry);
+    }
+
+    private TlsIdentity issueIdentity(Instant start, Instant expiry) throws Exception {
         ALPHA.write(directory.resolve("ca.pem"));
         TlsIdentity authority = TlsIdentity.read(directory.resolve("ca.pem"));
         TlsIdentity subject = ALPHA.issue("a");
         var certificate = new JcaX509v3CertificateBuilder(
                         authority.certificate(),
                         BigInteger.ONE,
-                        Date.from(Instant.EPOCH),
+                        Date.from(start),
                         Date.from(expiry),
                         subject.certificate().getSubjectX500Principal(),
                         subject.certificate().getPublicKey())
