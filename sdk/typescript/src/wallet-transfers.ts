@@ -30,6 +30,9 @@ import type { Selection } from "./wallet-selection.js";
 import type { SpendSigner } from "./wallet-spends.js";
 import { getPayeeKey, getSpend, paysOwner } from "./wallet-state.js";
 
+/** The first digits of the nonce of a renewal, merge or sweep. Its conflict with a deferred tap puts nobody on a deny list. */
+const MAINTENANCE_MARKER = "5eeb5eeb5e";
+
 const TRANSFER_TIMEOUT_MILLIS = 10_000;
 const REGISTRATION_TIMEOUT_MILLIS = 2_000;
 
@@ -105,12 +108,13 @@ export class TransferSender {
   /**
    * Returns `undefined` if `select`, which runs when no other spend is being signed, finds no inputs. A refusal is a gateway's and
    * proves nothing, because that gateway holds the signed spend. The result of `listOtherChanges` is stored with the spend.
+   * Without `nonce`, it is a maintenance spend.
    */
   sendInputs(
     select: () => readonly Selection[] | undefined,
     terms: LockTerms,
     listOtherChanges?: (spend: Spend) => Change[],
-    nonce?: Hex,
+    nonce = MAINTENANCE_MARKER + generateHex(11),
   ) {
     return this.sendToPayee(select, { kind: "lock", terms }, listOtherChanges, nonce);
   }

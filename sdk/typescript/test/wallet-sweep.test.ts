@@ -36,6 +36,19 @@ for (const topUpBatchNumber of [1, 2]) {
   });
 }
 
+test("a sweep marks its spends as maintenance", async (context) => {
+  const { wallet, transport } = await createWallet(context, 100n);
+  transport.startGateways();
+  const addSpend = context.mock.method(History.prototype, "addSpend");
+
+  await wallet.sweep(ANCHORS.ledgerKey);
+
+  assert.deepEqual(
+    [...new Set(addSpend.mock.calls.map((call) => call.arguments[1].paymentId.nonce.slice(0, 10)))],
+    ["5eeb5eeb5e"],
+  );
+});
+
 test("a sweep moves a refund that is paid in the batch after the open one", async (context) => {
   const { wallet, transport } = await createWallet(context);
   const sealBatches = context.mock.method(transport, "sealBatches");

@@ -13,12 +13,23 @@ public record PaymentId(long terminalId, long nonceHigh, long nonceLow) implemen
     /** The first 40 bits of the nonce of a hold. The next 24 are its duration in seconds. */
     private static final long HOLD_MARKER = 0x401d401d40L << 24;
 
+    /** The first 40 bits of the nonce of a {@linkplain Spend#isMaintenance maintenance spend}. */
+    private static final long MAINTENANCE_MARKER = 0x5eeb5eeb5eL << 24;
+
     public PaymentId {
         Arguments.requireNonNegative("terminalId", terminalId);
     }
 
     public static PaymentId createRandom(long terminalId, RandomGenerator random) {
         return new PaymentId(terminalId, random.nextLong(), random.nextLong());
+    }
+
+    public static PaymentId createForMaintenance(RandomGenerator random) {
+        return new PaymentId(0, MAINTENANCE_MARKER | random.nextInt(1 << 24), random.nextLong());
+    }
+
+    boolean hasMaintenanceMarker() {
+        return (nonceHigh & -(1L << 24)) == MAINTENANCE_MARKER;
     }
 
     /** Parses the result of {@link #toString}. */

@@ -150,6 +150,11 @@ public final class Spend implements Encodable {
         return paymentId.getHoldSeconds() > 0 && isMerchantPayment();
     }
 
+    /** Returns whether its owner has marked this spend as a renewal, merge or sweep, which pays for nothing. */
+    public boolean isMaintenance() {
+        return payee instanceof Payee.NewLock && paymentId.hasMaintenanceMarker();
+    }
+
     /** Returns whether {@code other} is a different spend that consumes one of this spend's coins. */
     public boolean conflictsWith(Spend other) {
         return !equals(other)

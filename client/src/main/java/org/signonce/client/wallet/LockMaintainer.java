@@ -93,7 +93,7 @@ record LockMaintainer(
         CompletableFuture<Boolean> hasMoved = Futures.matchAny(moves.stream()
                 .map(inputs -> {
                     Spend spend = signer.createTransfer(
-                            inputs, new Payee.NewLock(planner.limitTerms(inputs, terms)), signer.createPaymentId());
+                            inputs, new Payee.NewLock(planner.limitTerms(inputs, terms)), signer.createMaintenanceId());
                     return awaitAcceptance(spend, sender.send(spend));
                 })
                 .toList());

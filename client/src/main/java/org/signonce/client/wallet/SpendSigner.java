@@ -37,6 +37,10 @@ final class SpendSigner {
         return PaymentId.createRandom(0, environment.getRandom());
     }
 
+    PaymentId createMaintenanceId() {
+        return PaymentId.createForMaintenance(environment.getRandom());
+    }
+
     RequestNonces getRequestNonces() {
         return new RequestNonces(store.state.networkId, key);
     }

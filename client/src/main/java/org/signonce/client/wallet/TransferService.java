@@ -65,7 +65,7 @@ final class TransferService {
                         .map(inputs -> createTransfer(
                                 inputs,
                                 recipient,
-                                signer.createPaymentId(),
+                                signer.createMaintenanceId(),
                                 committeeId,
                                 store.clock.ledgerTimeMillis()))
                         .map(spend -> sender.send(spend).thenApply(outcome -> Transfer.of(spend, outcome)))
