@@ -596,7 +596,8 @@ paths:
       summary: Collect up to 128 taps that a terminal has deferred
       description: >-
         The gateway submits them with the capacity that online taps leave, so allow 10 s for the answer, and keep one request in flight.
-        Repeat a tap until it is `collected` or `lost`. It is paid once however often it is sent. Never reverse it.
+        Repeat a tap until it is `collected` or `lost`. It is paid once however often it is sent. Reverse it only after `pending`
+        with the code `hold_expired`, which means that its consent has ended and its votes are split.
       requestBody:
         required: true
         content:
@@ -1135,7 +1136,7 @@ components:
         code: {type: string, description: "The refusal code that says why it is not collected, if there is one."}
         proof:
           type: string
-          description: A `DoubleSpendProof` in hexadecimal. A tap that is lost to a `conflict` without one was released by its owner.
+          description: A `DoubleSpendProof` in hexadecimal. A tap that is lost to a `conflict` without one was released, renewed or swept by its owner.
     Committee:
       type: object
       required: [id, state, threshold, size, collusion_threshold, tolerated_failures, min_bond_cover, members]

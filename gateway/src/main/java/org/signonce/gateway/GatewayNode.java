@@ -286,6 +286,7 @@ public final class GatewayNode implements Node {
                 config,
                 new DeferredService.Dependencies(
                         networkId,
+                        groups.getGroupCount(),
                         groups.listOtherGateways(),
                         authorizer,
                         receiver,

@@ -4,13 +4,14 @@ import java.util.function.BooleanSupplier;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 
 /**
- * How many deferred taps a gateway has in progress. They share every queue with online taps, so their latency shows what they cost
+ * How many taps of a {@link CollectionQueue} are in progress. They share every queue with online taps, so their latency shows what they cost
  * those. The window grows while that latency is low, and shrinks at the first sign of a queue.
  */
 final class CollectionWindow {
     static final int INITIAL_SIZE = 16;
     static final int MAX_SIZE = 1_024;
 
+    private static final int MIN_SILENT_SIZE = 8;
     private static final long PERIOD_MILLIS = 100;
 
     /** After so long without a collection, the measurements are outdated. */
@@ -55,6 +56,15 @@ final class CollectionWindow {
             latencySumMillis += latencyMillis;
             sampleCount++;
         }
+    }
+
+    /** Notes a tap that got no answer while no other did. The remaining size lets taps pass a few that fail for reasons of their own. */
+    void recordSilence() {
+        size = Math.max(Math.min(size, MIN_SILENT_SIZE), size - 1);
+    }
+
+    boolean isOverdue(long latencyMillis) {
+        return latencyMillis > deadlineMillis;
     }
 
     int getSize() {

@@ -23,9 +23,13 @@ import org.signonce.runtime.rpc.Network;
 
 /** Serves offline terminals, independently of the transport: see docs/offline.md. Used on the event loop. */
 public final class DeferredService {
+    /** A page of about 5 kB arrives within an SDK terminal's timeout of 1.5 s on a link of 32 kbit/s. */
+    private static final int RPC_PAGE_SIZE = 128;
+
     /** @param isEnabled whether every gateway of the acquirer runs a release with this service */
     public record Dependencies(
             NetworkId networkId,
+            int groupCount,
             List<Endpoint> otherGateways,
             Authorizer authorizer,
             Receiver receiver,
@@ -47,15 +51,9 @@ public final class DeferredService {
         replicator = new DenyListReplicator(environment, list, dependencies.otherGateways());
         collector = new DeferredCollector(
                 environment,
-                dependencies.authorizer(),
-                dependencies.payments(),
-                new CollectionWindow(config.deadlineMillis(), dependencies.isCongested()),
-                new DoubleSpendFinder(
-                        environment,
-                        dependencies.ledger(),
-                        list,
-                        replicator,
-                        dependencies.receiver().getTimeBound()));
+                dependencies,
+                config.deadlineMillis(),
+                new DoubleSpendFinder(environment, dependencies.ledger(), list, replicator, dependencies.receiver()));
     }
 
     public void start() {
@@ -63,7 +61,7 @@ public final class DeferredService {
         Network network = environment.getNetwork();
         network.register(
                 DeferredMethods.GET_OFFLINE_POLICY,
-                (_, request, responder) -> readPolicy(request).sendTo(responder));
+                (_, request, responder) -> readPolicy(request, RPC_PAGE_SIZE).sendTo(responder));
         network.register(
                 DeferredMethods.COLLECT_DEFERRED_TAPS,
                 (caller, request, responder) -> collectTaps(caller.connectionId(), request, responder::respond));
@@ -73,7 +71,7 @@ public final class DeferredService {
     }
 
     /** See {@link DeferredMethods#GET_OFFLINE_POLICY}. */
-    public CallResult<OfflinePolicy> readPolicy(DeferredMethods.PolicyRequest request) {
+    public CallResult<OfflinePolicy> readPolicy(DeferredMethods.PolicyRequest request, int pageSize) {
         Authorizer authorizer = dependencies.authorizer();
         Receiver receiver = dependencies.receiver();
         OptionalLong boundMillis = receiver.getTimeBound().getBoundMillis();
@@ -91,7 +89,7 @@ public final class DeferredService {
         }
         // A step of the wall clock must not empty the list.
         list.expireReports(boundMillis.getAsLong() - receiver.getTimeBound().getWallClockExcessMillis());
-        DenyList.Page page = list.readPage(request.cursor(), OfflinePolicy.MAX_PAGE_SIZE);
+        DenyList.Page page = list.readPage(request.cursor(), pageSize);
         return new CallResult.Success<>(new OfflinePolicy(
                 boundMillis.getAsLong(),
                 receiver.listAcceptedCommitteeIds(),

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.LedgerTimeBound;
+import org.signonce.client.receiver.Receiver;
 import org.signonce.protocol.Certificate;
 import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.RefusalCode;
@@ -24,7 +25,10 @@ import org.signonce.protocol.deferred.OfflinePayment;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
-/** Finds what has taken the coins of a deferred tap, and puts an owner who has signed them twice on the deny list. */
+/**
+ * Finds what has taken the coins of a deferred tap, and puts an owner who has signed them twice on the deny list. A maintenance spend denies
+ * nobody: a restored wallet signs it without knowing the tap, and a cheater gains no more from it than from a release.
+ */
 final class DoubleSpendFinder {
     static final Duration DENIAL_DURATION = Duration.ofDays(30);
 
@@ -37,6 +41,7 @@ final class DoubleSpendFinder {
     private final DenyList list;
     private final DenyListReplicator replicator;
     private final LedgerTimeBound timeBound;
+    private final SplitVoteDetector splitVotes;
 
     /** Two deferred taps of one coin can split the votes, so that neither ever reaches the ledger. */
     private final SequencedMap<PublicKey, SequencedSet<SignedSpend>> contestedByOwner = new LinkedHashMap<>();
@@ -48,12 +53,13 @@ final class DoubleSpendFinder {
             LedgerClient ledger,
             DenyList list,
             DenyListReplicator replicator,
-            LedgerTimeBound timeBound) {
+            Receiver receiver) {
         this.environment = environment;
         this.ledger = ledger;
         this.list = list;
         this.replicator = replicator;
-        this.timeBound = timeBound;
+        this.timeBound = receiver.getTimeBound();
+        this.splitVotes = new SplitVoteDetector(receiver, ledger);
     }
 
     /**
@@ -78,7 +84,7 @@ final class DoubleSpendFinder {
         };
         environment.offload(payment::verifyConsent, hasConsent -> {
             if (hasConsent) {
-                searchLedger(payment.payment().signedSpend(), isFinal, finish);
+                searchLedger(payment, isFinal, finish);
             } else {
                 // Without a consent, the merchant learns nothing about the owner's other spends.
                 finish.accept(
@@ -89,14 +95,18 @@ final class DoubleSpendFinder {
         });
     }
 
-    private void searchLedger(SignedSpend spend, boolean isFinal, Consumer<DeferredOutcome> callback) {
+    private void searchLedger(OfflinePayment payment, boolean isFinal, Consumer<DeferredOutcome> callback) {
+        SignedSpend spend = payment.payment().signedSpend();
         ledger.findDoubleSpends(spend, result -> {
-            Stream<SignedSpend> settled =
+            List<SignedSpend> settled =
                     result instanceof CallResult.Success<CertificateBundle>(CertificateBundle bundle)
-                            ? bundle.certificates().stream().map(Certificate::signedSpend)
-                            : Stream.empty();
+                            ? bundle.certificates().stream()
+                                    .map(Certificate::signedSpend)
+                                    .toList()
+                            : List.of();
             List<SignedSpend> contested = recordContested(spend);
-            DoubleSpendProof proof = Stream.concat(settled, contested.stream())
+            DoubleSpendProof proof = Stream.concat(settled.stream(), contested.stream())
+                    .filter(other -> !other.spend().isMaintenance())
                     .map(other -> new DoubleSpendProof(spend, other))
                     .filter(DoubleSpendProof::verify)
                     .findFirst()
@@ -105,13 +115,18 @@ final class DoubleSpendFinder {
             if (proof != null && timeMillis.isPresent()) {
                 var report = new DoubleSpendReport(proof, timeMillis.getAsLong() + DENIAL_DURATION.toMillis());
                 replicator.publishReports(List.of(report), () -> callback.accept(createOutcome(isFinal, proof)));
+            } else if (isFinal && !settled.isEmpty() && proof == null) {
+                callback.accept(createOutcome(true, null));
             } else if (isFinal) {
                 ledger.getCoinUse(
                         spend,
                         use -> callback.accept(
                                 createOutcome(use.equals(new CallResult.Success<>(CoinUse.RELEASED)), null)));
             } else {
-                callback.accept(createOutcome(false, null));
+                splitVotes.checkNeedsReversal(
+                        payment,
+                        needsReversal -> callback.accept(
+                                needsReversal ? DeferredOutcome.NEEDS_REVERSAL : createOutcome(false, null)));
             }
         });
     }

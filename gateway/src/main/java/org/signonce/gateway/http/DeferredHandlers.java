@@ -57,7 +57,8 @@ record DeferredHandlers(NetworkId networkId, DeferredService service) {
         OfflinePolicy.Cursor cursor =
                 query.hasField("cursor") ? query.parseString("cursor", this::parseCursor) : OfflinePolicy.Cursor.START;
         return exchange -> {
-            switch (service.readPolicy(new DeferredMethods.PolicyRequest(request.credential(), cursor))) {
+            switch (service.readPolicy(
+                    new DeferredMethods.PolicyRequest(request.credential(), cursor), OfflinePolicy.MAX_PAGE_SIZE)) {
                 case CallResult.Success<OfflinePolicy>(OfflinePolicy policy) ->
                     exchange.sendJson(describePolicy(policy));
                 case CallResult.Failure<OfflinePolicy> failure ->

@@ -11,11 +11,18 @@ import org.signonce.protocol.codec.Encodable;
  * A gateway's answer to the collection of one deferred tap.
  *
  * @param code why the tap is not collected; null for {@code COLLECTED}, and after a timeout
- * @param proof present only with the code {@code CONFLICT}. A tap that is lost to a conflict without one was released by its owner
+ * @param proof present only with the code {@code CONFLICT}. A tap that is lost to a conflict without one was released, renewed or swept by its owner
  */
 public record DeferredOutcome(
         Status status, @Nullable RefusalCode code, @Nullable DoubleSpendProof proof) implements Encodable {
     public static final DeferredOutcome COLLECTED = new DeferredOutcome(Status.COLLECTED, null, null);
+
+    /**
+     * The consent has ended, and the operators' answers allow neither a certificate nor a release. The terminal reverses the tap, which
+     * returns its coins and makes its loss final. No other outcome has this code, because no hold is collected.
+     */
+    public static final DeferredOutcome NEEDS_REVERSAL = ofPending(RefusalCode.HOLD_EXPIRED);
+
     private static final List<Status> STATUSES = List.of(Status.values());
 
     /** The order is the wire format. */

@@ -31,6 +31,7 @@ public sealed interface CollectionResult<T extends CertificateRequest> {
      * @param finalRefusalCount how many operators gave a refusal that is not retryable
      * @param isProven whether k operators, neither convicted nor revoked, each named another spend of its coins or a reversal mark. More than n - k of
      *     them are honest, so the spend is reversed or never has a certificate. Without this, it may have one from an earlier attempt.
+     * @param contradictorCount how many operators named another spend of its coins, their release or a reversal mark
      * @param namesOtherSpend whether an operator named another spend of its coins. Any other conflict may be with their release.
      * @param answeredMembers the committee indexes of the operators that voted or gave a refusal that is not retryable
      */
@@ -39,12 +40,13 @@ public sealed interface CollectionResult<T extends CertificateRequest> {
             RefusalCode code,
             int finalRefusalCount,
             boolean isProven,
+            int contradictorCount,
             boolean namesOtherSpend,
             MemberSet answeredMembers)
             implements CollectionResult<T> {
         /** Creates a refusal for which no operator was asked. */
         public Refused(T request, RefusalCode code) {
-            this(request, code, 0, false, false, MemberSet.EMPTY);
+            this(request, code, 0, false, 0, false, MemberSet.EMPTY);
         }
     }
 }

@@ -103,6 +103,7 @@ final class TallyTable<T extends CertificateRequest> {
                             refusal.code(),
                             tally.getFinalRefusers().size(),
                             refusal.isProven(),
+                            tally.getContradictors().size(),
                             tally.hasNamedSpend,
                             tally.getFinalAnswerers())));
         }
