@@ -51,5 +51,5 @@ Each of the 1,000 double spends was reported with a proof. The drain was not mea
 
 - The SDKs defer no hold. It would be collected like any payment, but its capture could be neither made nor refused finally while the tap is pending or lost.
 - The tap that meets a fresh outage times out, because its invoice asked for no consent. A terminal that is idle notices the outage within 10 s.
-- A terminal that restarts while offline defers nothing, and afterwards knows only the coins of its pending taps.
+- A terminal that restarts while offline defers nothing.
 - A gateway that restarts while the ledger is down serves no policy until it has reached the ledger.

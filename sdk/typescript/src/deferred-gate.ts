@@ -2,6 +2,7 @@ import { count, encode, type Hex, prefixed, struct, varint } from "./codec.js";
 import {
   type DeferredTap,
   deferredOutcomeCodec,
+  hasSplitVotes,
   MAX_CONSENT_MILLIS,
   NO_OUTCOME,
   type OfflinePayment,
@@ -9,21 +10,18 @@ import {
   verifyConsent,
 } from "./deferred-objects.js";
 import { PolicyPoller } from "./deferred-policy.js";
+import { SeenCoins } from "./deferred-seen-coins.js";
 import { DeferredSender, getAmount } from "./deferred-sender.js";
 import type { Credential, GatewayClient, PaymentOutcome } from "./gateway.js";
-import { hasOverlap, type Input, type Payment, type Spend } from "./objects.js";
+import type { Payment, Spend } from "./objects.js";
 import type { Change, Store } from "./store.js";
 import { verifyPayment } from "./verifier.js";
-import { getMaximum } from "./wallet-state.js";
 
 const PENDING_PREFIX = "deferred/";
 const LOSS_PREFIX = "deferred-loss/";
 const TOTALS_KEY = "deferred-totals";
 const MAX_PENDING_COUNT = 100_000;
 const MAX_LOSS_COUNT = 1_000;
-const MAX_SEEN_LOCK_COUNT = 100_000;
-/** A lock with more spends counts as seen up to its highest coin, which an honest wallet never goes below. */
-const MAX_SEEN_RANGE_COUNT = 256;
 const DEFAULT_CONSENT_MILLIS = 12 * 3_600_000;
 
 /** What a merchant is prepared to lose at one terminal in one outage. */
@@ -62,6 +60,12 @@ export type OfflineStatus = {
   /** Since the store was created. */
   lostCount: number;
   lostAmount: bigint;
+};
+export type CollectionListener = {
+  /** The result is written together with the end of the tap. */
+  recordOutcome(tap: DeferredTap, isReversed: boolean): Change[];
+  /** Runs once the changes of a tap with `isReversed` are durable. */
+  queueReversal(payment: Payment): void;
 };
 type Totals = Pick<OfflineStatus, "lostCount" | "lostAmount">;
 
@@ -103,7 +107,6 @@ export function needsReversal(code: OfflineRefusal): boolean {
 /** The offline part of one terminal: it decides which taps to defer, stores them and has them collected. */
 export class OfflineGate {
   readonly #sender: DeferredSender;
-  readonly #seenRangesByLockId = new Map<Hex, Input[]>();
   #pendingAmount = 0n;
   /** A terminal without limits only collects what it has deferred earlier. */
   #settings: { limits: Required<OfflineLimits>; policy: PolicyPoller } | undefined;
@@ -114,26 +117,33 @@ export class OfflineGate {
     private readonly credential: Credential,
     private readonly pendingByNonce: Map<Hex, OfflinePayment>,
     private readonly totals: Totals,
-    private readonly recordOutcome: (tap: DeferredTap) => Change,
+    private readonly seenCoins: SeenCoins,
+    private readonly listener: CollectionListener,
   ) {
     this.#sender = new DeferredSender(gateways, credential, (taps) => this.#finishTaps(taps));
     for (const payment of pendingByNonce.values()) {
       this.#pendingAmount += getAmount(payment);
-      this.#addSeenCoins(payment.payment.signedSpend.spend);
       this.#sender.add(payment);
     }
   }
 
-  /** Resumes the collection of the stored taps. The change of `recordOutcome` is written together with the end of its tap. */
+  /** Resumes the collection of the stored taps. */
   static async open(
     store: Store,
     gateways: GatewayClient,
     credential: Credential,
-    recordOutcome: (tap: DeferredTap) => Change,
+    listener: CollectionListener,
   ): Promise<OfflineGate> {
     const totals = (await store.read(TOTALS_KEY, totalsCodec)) ?? { lostCount: 0, lostAmount: 0n };
     const pending = await store.readAll(PENDING_PREFIX, pendingCodec);
-    return new OfflineGate(store, gateways, credential, pending, totals, recordOutcome);
+    const seenCoins = await SeenCoins.load(store);
+    // A store of release 0.5.0 lacks the coins of its pending taps.
+    for (const { payment } of pending.values()) {
+      const { spend } = payment.signedSpend;
+      if (!seenCoins.overlaps(spend)) store.write(...seenCoins.add(spend)).catch(() => {});
+    }
+    await store.write();
+    return new OfflineGate(store, gateways, credential, pending, totals, seenCoins, listener);
   }
 
   get failure(): unknown {
@@ -168,29 +178,35 @@ export class OfflineGate {
     return hasRoom && this.pendingByNonce.size < MAX_PENDING_COUNT ? undefined : "total_limit";
   }
 
-  /** Notes an online tap, whose coins no offline tap may use again. */
-  recordOnlineTap(payment: Payment, outcome: PaymentOutcome): void {
-    if (this.#settings === undefined) return;
-    this.#settings.policy.recordOutcome(outcome);
+  /** Notes the coins of an online tap, which no offline tap may use again. The caller writes the result before it sends the tap. */
+  recordOnlineTap(payment: Payment): Change[] {
     // A forgery must not block the true owner's coins.
-    if (outcome.kind === "accepted" || verifyPayment(this.gateways.network, payment).valid)
-      this.#addSeenCoins(payment.signedSpend.spend);
+    const isSeen = this.#settings !== undefined && verifyPayment(this.gateways.network, payment).valid;
+    return isSeen ? this.seenCoins.add(payment.signedSpend.spend) : [];
+  }
+
+  recordOnlineOutcome(outcome: PaymentOutcome): void {
+    this.#settings?.policy.recordOutcome(outcome);
   }
 
   /** Decides a payment that matches its invoice. Resolves with `undefined` once the tap is deferred and stored with `changes`. */
   async deferTap(offline: OfflinePayment, ...changes: Change[]): Promise<OfflineRefusal | undefined> {
     const { spend } = offline.payment.signedSpend;
     if (!verifyPayment(this.gateways.network, offline.payment).valid) return "invalid_payment";
-    if (spend.inputs.some((input) => hasOverlap([input], this.#seenRangesByLockId.get(input.lockId) ?? [])))
-      return "coins_seen";
+    if (this.seenCoins.overlaps(spend)) return "coins_seen";
     // Also if it is refused, because its reversal will take the coins.
-    this.#addSeenCoins(spend);
+    const seenChanges = this.seenCoins.add(spend);
     const refusal = this.checkLimits(getAmount(offline)) ?? this.#checkTerms(offline);
-    if (refusal !== undefined) return refusal;
+    if (refusal !== undefined) {
+      // The write of the reversal waits for this one, and fails with it.
+      this.store.write(...seenChanges).catch(() => {});
+      return refusal;
+    }
     this.pendingByNonce.set(getNonce(offline), offline);
     this.#pendingAmount += getAmount(offline);
     await this.store.write(
       { key: PENDING_PREFIX + getNonce(offline), value: encode(pendingCodec, offline) },
+      ...seenChanges,
       ...changes,
     );
     this.#sender.add(offline);
@@ -247,27 +263,21 @@ export class OfflineGate {
       : "lock_expires";
   }
 
-  #addSeenCoins({ inputs }: Spend): void {
-    const rangesByLockId = this.#seenRangesByLockId;
-    for (const input of inputs) {
-      let ranges = [...(rangesByLockId.get(input.lockId) ?? []), input];
-      if (ranges.length > MAX_SEEN_RANGE_COUNT) {
-        const end = ranges.map(({ offset, amount }) => offset + amount).reduce(getMaximum);
-        ranges = [{ lockId: input.lockId, offset: 0n, amount: end }];
-      }
-      rangesByLockId.delete(input.lockId);
-      rangesByLockId.set(input.lockId, ranges);
-      if (rangesByLockId.size > MAX_SEEN_LOCK_COUNT) rangesByLockId.delete(rangesByLockId.keys().next().value as Hex);
-    }
-  }
-
   /** A crash before the write is durable only repeats these collections. */
-  #finishTaps(taps: DeferredTap[]): Promise<void> {
+  async #finishTaps(taps: DeferredTap[]): Promise<void> {
     const { totals } = this;
-    const changes = taps.flatMap((tap): Change[] => {
+    const changes = taps.flatMap(({ payment, outcome }): Change[] => {
+      const isReversed = hasSplitVotes(outcome);
+      const tap: DeferredTap = {
+        payment,
+        outcome: isReversed ? { ...outcome, status: "lost", code: "conflict" } : outcome,
+      };
       this.pendingByNonce.delete(getNonce(tap.payment));
       this.#pendingAmount -= getAmount(tap.payment);
-      const endChanges = [{ key: PENDING_PREFIX + getNonce(tap.payment) }, this.recordOutcome(tap)];
+      const endChanges = [
+        { key: PENDING_PREFIX + getNonce(tap.payment) },
+        ...this.listener.recordOutcome(tap, isReversed),
+      ];
       if (tap.outcome.status !== "lost") return endChanges;
       totals.lostCount++;
       totals.lostAmount += getAmount(tap.payment);
@@ -278,6 +288,7 @@ export class OfflineGate {
         { key: TOTALS_KEY, value: encode(totalsCodec, totals) },
       ];
     });
-    return this.store.write(...changes);
+    await this.store.write(...changes);
+    for (const { payment, outcome } of taps) if (hasSplitVotes(outcome)) this.listener.queueReversal(payment.payment);
   }
 }

@@ -17,7 +17,7 @@ export type OfflinePayment = { payment: Payment; consentEndMillis: bigint; conse
 export type DoubleSpendProof = { deferred: SignedSpend; other: SignedSpend };
 /**
  * A gateway's answer to the collection of a deferred tap. `code` says why it is not collected. A tap that is lost to a
- * `conflict` without a `proof` was released by its owner.
+ * `conflict` without a `proof` was released, renewed or swept by its owner.
  */
 export type DeferredOutcome = {
   status: "collected" | "pending" | "lost";
@@ -46,6 +46,11 @@ export const deferredOutcomeCodec = struct<DeferredOutcome>({
 /** Returns whether the tap is pending because of its own coins or committee, so that an early repetition would not help. */
 export function isBlocked({ status, code }: DeferredOutcome): boolean {
   return status === "pending" && code !== undefined && !isRetryable(code) && code !== "unauthenticated";
+}
+
+/** Returns whether the consent has ended and the tap's votes are split, so that only its reversal returns its coins. */
+export function hasSplitVotes({ status, code }: DeferredOutcome): boolean {
+  return status === "pending" && code === "hold_expired";
 }
 
 export function computeConsentDigest(networkId: Hex, { signedSpend }: Payment, consentEndMillis: bigint): Hex {

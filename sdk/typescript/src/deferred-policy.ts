@@ -47,7 +47,7 @@ export class PolicyPoller {
   /** Spreads the terminals over the gateways, and keeps each at the one that knows its cursor. */
   readonly #subject = { committeeId: 0, owner: generateHex(32) };
   #committeeIds: readonly number[] = [];
-  #cursor = { epoch: 0n, sequence: 0n };
+  readonly #cursorsByGateway = new Map<Endpoint, Policy["cursor"]>();
   #sample: TimeSample | undefined;
   /** The ledger time of the last answer. Denials lapse by it, so that no step of the wall clock ends one. */
   #answerTimeMillis = 0n;
@@ -110,10 +110,11 @@ export class PolicyPoller {
     this.#isPolling = true;
     const clocks = { monotonicMillis: performance.now(), wallMillis: Date.now() };
     const gateway = gateways.router.selectNextGateway(this.#subject, this.#failedGateways);
+    const cursor = this.#cursorsByGateway.get(gateway) ?? { epoch: 0n, sequence: 0n };
     const delayMillis = await gateways.transport
-      .call(gateway, GET_OFFLINE_POLICY, { credential, cursor: this.#cursor }, CALL_TIMEOUT_MILLIS)
+      .call(gateway, GET_OFFLINE_POLICY, { credential, cursor }, CALL_TIMEOUT_MILLIS)
       .then(
-        (policy) => this.#applyPolicy(policy, { ...clocks, boundMillis: policy.timeBoundMillis }),
+        (policy) => this.#applyPolicy(gateway, policy, { ...clocks, boundMillis: policy.timeBoundMillis }),
         (error) => this.#applyFailure(gateway, error),
       );
     this.#isPolling = false;
@@ -123,7 +124,7 @@ export class PolicyPoller {
   }
 
   /** Returns the longest delay until the next poll. */
-  #applyPolicy({ committeeIds, denials, cursor, hasMore }: Policy, sample: TimeSample): number {
+  #applyPolicy(gateway: Endpoint, { committeeIds, denials, cursor, hasMore }: Policy, sample: TimeSample): number {
     if (this.#sample === undefined || projectBound(sample) <= projectBound(this.#sample)) this.#sample = sample;
     this.#answerTimeMillis = this.timeBoundMillis;
     this.#committeeIds = committeeIds;
@@ -134,7 +135,7 @@ export class PolicyPoller {
       ends.set(owner, endMillis > knownEndMillis ? endMillis : knownEndMillis);
       if (ends.size > MAX_DENIAL_COUNT) ends.delete(ends.keys().next().value as Hex);
     }
-    this.#cursor = cursor;
+    this.#cursorsByGateway.set(gateway, cursor);
     this.hasPolicy ||= !hasMore;
     const delayMillis = this.#recordAnswer();
     return hasMore ? 0 : delayMillis;

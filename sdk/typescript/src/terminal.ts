@@ -111,10 +111,14 @@ function replaceIntent({ signedSpend: { spend } }: Payment, state: TapRecord["st
   ];
 }
 
-function recordCollection({ payment, outcome }: DeferredTap): Change {
+function recordCollection({ payment, outcome }: DeferredTap, isReversed: boolean): Change[] {
   const { spend } = payment.payment.signedSpend;
+  const { nonce } = spend.paymentId;
   const state = outcome.status === "collected" ? "accepted" : "lost";
-  return { key: OUTCOME_PREFIX + spend.paymentId.nonce, value: encode(tapRecordCodec, { state, spend }) };
+  return [
+    { key: OUTCOME_PREFIX + nonce, value: encode(tapRecordCodec, { state, spend }) },
+    ...(isReversed ? [{ key: INTENT_PREFIX + nonce, value: encode(paymentCodec, payment.payment) }] : []),
+  ];
 }
 
 /** Copies the backup's outcomes into a store that has none, and so replaces an evicted one. Returns the time for its clock. */
@@ -187,11 +191,13 @@ export class Terminal {
       store.write({ key: UNRECORDED_PREFIX + nonce }).catch(() => {});
     });
     this.#reversals = new ReversalQueue(gateways, credential, async (payments) => {
-      await store.write(...payments.flatMap((payment) => replaceIntent(payment, "reversed")));
-      for (const {
-        signedSpend: { spend },
-      } of payments) {
-        this.#backUpOutcome({ state: "reversed", spend });
+      const records = await Promise.all(
+        payments.map(async (payment) => ({ payment, state: await this.#selectState(payment, "reversed") })),
+      );
+      await store.write(...records.flatMap(({ payment, state }) => replaceIntent(payment, state)));
+      for (const { payment, state } of records) {
+        const { spend } = payment.signedSpend;
+        this.#backUpOutcome({ state, spend });
         backup?.delete(spend.paymentId.nonce);
       }
     });
@@ -219,8 +225,20 @@ export class Terminal {
     const outcomeBackup = platform.openOutcomeBackup?.(`${location}/${identity}`);
     const clock = await UptimeClock.load(store, await restoreOutcomes(store, outcomeBackup?.readAll() ?? []));
     const backup = platform.openEvictionBackup?.(`${location}/${identity}`);
-    const offline = await OfflineGate.open(store, gateways, credential, recordCollection);
-    const terminal = new Terminal(terminalId, credential, store, backup, outcomeBackup, clock, gateways, offline);
+    const offline = await OfflineGate.open(store, gateways, credential, {
+      recordOutcome: recordCollection,
+      queueReversal: (payment) => terminal.#queueReversal(payment),
+    });
+    const terminal: Terminal = new Terminal(
+      terminalId,
+      credential,
+      store,
+      backup,
+      outcomeBackup,
+      clock,
+      gateways,
+      offline,
+    );
     await store.write(
       ...(backup?.readAll() ?? []).map((value) => ({
         key: INTENT_PREFIX + decode(paymentCodec, value).signedSpend.spend.paymentId.nonce,
@@ -401,7 +419,8 @@ export class Terminal {
   async getTap({ terminalId, nonce }: PaymentId): Promise<TapRecord | undefined> {
     if (terminalId !== this.terminalId) return undefined;
     const intent = await this.#store.read(INTENT_PREFIX + nonce, paymentCodec);
-    if (intent !== undefined) return { state: "pending", spend: intent.signedSpend.spend };
+    if (intent !== undefined)
+      return { state: await this.#selectState(intent, "pending"), spend: intent.signedSpend.spend };
     const deferredSpend = await this.#offline.findPendingSpend(nonce);
     if (deferredSpend !== undefined) return { state: "deferred", spend: deferredSpend };
     const record = await this.#store.read(OUTCOME_PREFIX + nonce, tapRecordCodec);
@@ -458,6 +477,12 @@ export class Terminal {
     return (nonce) => filter({ terminalId: this.terminalId, nonce });
   }
 
+  /** A deferred tap stays `lost` through its reversal. */
+  async #selectState({ signedSpend }: Payment, state: TapRecord["state"]): Promise<TapRecord["state"]> {
+    const record = await this.#store.read(OUTCOME_PREFIX + signedSpend.spend.paymentId.nonce, tapRecordCodec);
+    return record?.state === "lost" ? "lost" : state;
+  }
+
   #hasMemory(): boolean {
     return this.#reversals.size + this.#activeTaps.size < MAX_INTENT_COUNT;
   }
@@ -498,6 +523,7 @@ export class Terminal {
       { key: SEEDS_PREFIX + nonce, value: encode(seedsCodec, seeds) },
       this.#clock.createChange(),
       ...indexHoldOutcome(nonce, this.#clock.timeMillis),
+      ...this.#offline.recordOnlineTap(payment),
     ];
     await Promise.all([this.#store.write(...changes), this.#pruneOutcomes()]);
     const request = {
@@ -510,7 +536,7 @@ export class Terminal {
     let outcome: PaymentOutcome | undefined;
     try {
       outcome = await this.#gateways.submitPayment(request, deadline);
-      this.#offline.recordOnlineTap(payment, outcome);
+      this.#offline.recordOnlineOutcome(outcome);
     } finally {
       if (outcome?.kind !== "accepted") {
         this.#successors.recordFailure(seeds);

@@ -255,6 +255,71 @@ test("a blocked tap stays stored, and no longer counts towards the total", async
   assert.equal(await deferTap(terminal, 100n, (invoice) => owner.pay(invoice)), "deferred");
 });
 
+test("the coins of online, refused and collected taps stay seen after a crash", async (context) => {
+  const { terminal, transport, directory } = await openGate(context);
+  const owner = new Owner();
+  const invoice = terminal.beginTap(101n);
+  await terminal.submit(invoice, owner.pay(invoice).payment);
+  assert.equal(
+    await deferTap(terminal, 10n, (next) => owner.pay({ ...next, consentEndMillis: 1n })),
+    "consent_too_short",
+  );
+  assert.equal(await deferTap(terminal, 10n, (next) => owner.pay(next, 200n)), "deferred");
+  transport.handlers[COLLECT] = () => [COLLECTED];
+  await terminal.awaitCollections();
+  await terminal.awaitReversals();
+
+  const { terminal: restarted } = await openGate(context, LIMITS, copyDirectory(directory));
+
+  for (const offset of [0n, 100n, 110n, 200n, 209n])
+    assert.equal(await deferTap(restarted, 1n, (next) => owner.pay(next, offset)), "coins_seen");
+  for (const offset of [111n, 199n, 210n])
+    assert.equal(await deferTap(restarted, 1n, (next) => owner.pay(next, offset)), "deferred");
+});
+
+test("a tap with split votes is reversed, and stays lost", async (context) => {
+  const { terminal, transport } = await openGate(context);
+  const invoice = terminal.beginTap(10n);
+  await terminal.defer(invoice, new Owner().pay(invoice));
+  transport.handlers[COLLECT] = () => [{ ...BLOCKED, code: "hold_expired" }];
+  await terminal.awaitCollections();
+  assert.equal((await terminal.getTap(invoice.paymentId))?.state, "lost");
+  await terminal.awaitReversals();
+
+  assert.equal(transport.getCalls(REVERSE).flatMap(({ request }) => request).length, 1);
+  assert.deepEqual(
+    (await terminal.listDeferredTaps()).map(({ outcome }) => outcome),
+    [LOST],
+  );
+  assert.equal((await terminal.getTap(invoice.paymentId))?.state, "lost");
+});
+
+for (const hasGatewayAnswered of [false, true]) {
+  test(`taps are collected oldest first after failed rounds, with hasGatewayAnswered=${hasGatewayAnswered}`, async (context) => {
+    const { terminal, transport } = await openGate(context);
+    const owner = new Owner();
+    const invoices = Array.from({ length: 60 }, () => terminal.beginTap(1n));
+    for (const invoice of invoices) await terminal.defer(invoice, owner.pay(invoice));
+    let roundCount = 0;
+    const offsets: number[] = [];
+    transport.handlers[COLLECT] = ({ payments }: { payments: OfflinePayment[] }) => {
+      if (++roundCount > 2)
+        offsets.push(...payments.map(({ payment }) => Number(payment.signedSpend.spend.inputs[0]?.offset)));
+      else if (!hasGatewayAnswered) throw new CallError("UNAVAILABLE", "the link is cut");
+      return payments.map(() => (roundCount > 2 ? COLLECTED : { ...BLOCKED, code: "overloaded" }));
+    };
+    await terminal.awaitCollections(60_000);
+
+    // The rest of the round whose probe has succeeded.
+    if (hasGatewayAnswered) offsets.splice(1, 7);
+    assert.equal(offsets[0], 0);
+    assert.deepEqual(
+      offsets,
+      offsets.toSorted((a, b) => a - b),
+    );
+  });
+}
+
 for (const seed of [1, 2]) {
   test(`the store matches a plain model through crashes, with seed ${seed}`, async (context) => {
     const drawBelow = createRandom(seed);

@@ -5,6 +5,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
+import org.signonce.protocol.Input;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.DecodeException;
@@ -18,15 +21,15 @@ import org.signonce.runtime.storage.RecordLog;
 import org.signonce.runtime.storage.Storage;
 
 /**
- * The durable set of a terminal's deferred taps, and its latest losses.
+ * The durable set of a terminal's deferred taps, its latest losses, and the coins that it has seen.
  *
- * <p>A record is a version byte and one of {@code DEFER offlinePayment}, {@code FINISH list<spendId, outcome>} and {@code CHECKPOINT}, which
- * replaces all earlier records. The first record is a checkpoint, which names the network.
+ * <p>A record is a version byte and one of {@code DEFER offlinePayment}, {@code FINISH list<spendId, outcome>}, {@code SEEN list<input>}
+ * and {@code CHECKPOINT}, which replaces all earlier records together with the {@code SEEN} records that follow it. The first record is a checkpoint, which names the network.
  */
 final class DeferredLog {
     static final int MAX_LOSSES = 1_000;
 
-    /** A checkpoint follows this many finished taps, once at most as many are pending. */
+    /** A checkpoint follows this many finished or online taps, or more with many seen locks, once at most as many are pending. */
     static final int CHECKPOINT_THRESHOLD = 1_024;
 
     private static final String LOG_NAME = "deferred";
@@ -34,12 +37,15 @@ final class DeferredLog {
     private static final int CHECKPOINT_TAG = 1;
     private static final int DEFER_TAG = 2;
     private static final int FINISH_TAG = 3;
+    private static final int SEEN_TAG = 4;
+    private static final int MAX_SEEN_RECORD_INPUTS = 1_024;
 
     private final NetworkId networkId;
     private final LogSeal seal;
     private final RecordLog log;
     private final Map<Hash, OfflinePayment> pendingBySpendId = new LinkedHashMap<>();
     private final ArrayDeque<DeferredTap> losses = new ArrayDeque<>();
+    private final SeenCoins seenCoins = new SeenCoins();
     private long pendingAmount;
     private long lostCount;
     private long lostAmount;
@@ -84,6 +90,24 @@ final class DeferredLog {
         return lostAmount;
     }
 
+    boolean hasSeenCoins(Spend spend) {
+        return seenCoins.overlaps(spend);
+    }
+
+    /** Records the coins of a tap that is not deferred. */
+    void appendSeenCoins(Spend spend) {
+        byte[] record = encodeSeenCoins(spend.inputs());
+        applyRecord(new ByteReader(networkId, record));
+        log.append(record);
+        seal.scheduleUpdate();
+        writeCheckpointIfDue();
+    }
+
+    /** Unlike {@link #awaitDurable}, this does not wait for the seal. */
+    void awaitRecords(Runnable onDurable) {
+        log.awaitDurable(onDurable);
+    }
+
     /** {@code onDurable} does not wait for the seal, during whose fsync a crash would leave the tap charged and unreported. */
     void appendTap(OfflinePayment payment, Runnable onDurable) {
         addPending(payment);
@@ -102,13 +126,18 @@ final class DeferredLog {
                                 writer.write(tap.payment().spend().id()).write(tap.outcome()))
                 .toByteArray());
         seal.scheduleUpdate();
-        if (finishedSinceCheckpoint >= CHECKPOINT_THRESHOLD && pendingBySpendId.size() <= CHECKPOINT_THRESHOLD) {
-            writeCheckpoint();
-        }
+        writeCheckpointIfDue();
     }
 
     void awaitDurable(Runnable onDurable) {
         seal.update(onDurable);
+    }
+
+    private void writeCheckpointIfDue() {
+        if (finishedSinceCheckpoint >= Math.max(CHECKPOINT_THRESHOLD, seenCoins.getLockCount() / 4)
+                && pendingBySpendId.size() <= CHECKPOINT_THRESHOLD) {
+            writeCheckpoint();
+        }
     }
 
     private void writeCheckpoint() {
@@ -120,6 +149,10 @@ final class DeferredLog {
                 .writeList(List.copyOf(losses))
                 .writeList(List.copyOf(getPending()))
                 .toByteArray());
+        seenCoins
+                .streamRanges()
+                .gather(Gatherers.windowFixed(MAX_SEEN_RECORD_INPUTS))
+                .forEach(inputs -> log.append(encodeSeenCoins(inputs)));
         seal.update(() -> seal.deleteBefore(position));
         seal.scheduleUpdate();
     }
@@ -136,7 +169,11 @@ final class DeferredLog {
                                 Integer.MAX_VALUE,
                                 input -> Map.entry(Hash.readFrom(input), DeferredOutcome.readFrom(input)))
                         .forEach(entry -> applyOutcome(entry.getKey(), entry.getValue()));
-            default -> throw new DecodeException("deferred record tag must be in [1, 3], got " + tag);
+            case SEEN_TAG -> {
+                seenCoins.add(reader.readList("input count", MAX_SEEN_RECORD_INPUTS, Input::readFrom));
+                finishedSinceCheckpoint++;
+            }
+            default -> throw new DecodeException("deferred record tag must be in [1, 4], got " + tag);
         }
     }
 
@@ -162,6 +199,7 @@ final class DeferredLog {
     private void addPending(OfflinePayment payment) {
         pendingBySpendId.put(payment.spend().id(), payment);
         pendingAmount += payment.spend().amount();
+        seenCoins.add(payment.spend().inputs());
     }
 
     /** The tap is unknown if its record was deleted, and then a checkpoint follows. */
@@ -180,6 +218,10 @@ final class DeferredLog {
                 losses.removeFirst();
             }
         }
+    }
+
+    private static byte[] encodeSeenCoins(List<Input> inputs) {
+        return beginRecord(SEEN_TAG).writeList(inputs).toByteArray();
     }
 
     private static ByteWriter beginRecord(int tag) {

@@ -3,12 +3,12 @@ package org.signonce.client.deferred;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.signonce.client.dispatch.GatewayRouter;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.deferred.DeferredMethods;
@@ -21,6 +21,9 @@ import org.signonce.runtime.rpc.CallResult;
 /**
  * Repeats each deferred tap until it is collected or lost. One request is in flight, so the gateways' answers pace a backlog. A tap that is
  * {@linkplain DeferredOutcome#isBlocked blocked} waits by itself, and delays no other.
+ *
+ * <p>It passes over the taps oldest first, and skips those that a gateway leaves pending, so that a silent committee holds up no other.
+ * The oldest skipped tap is the probe of further rounds. Once it finishes, the pass starts again.
  */
 final class DeferredSender {
     private static final int FIRST_ROUND_SIZE = 8;
@@ -30,6 +33,9 @@ final class DeferredSender {
     private static final Duration FIRST_BLOCKED_DELAY = Duration.ofSeconds(1);
     private static final Duration MAX_BLOCKED_DELAY = Duration.ofMinutes(10);
 
+    /** A probe that fails delays its whole round, so rounds that make progress rarely repeat it. */
+    private static final long PROBE_INTERVAL_MILLIS = 10_000;
+
     private record BlockedTap(DeferredOutcome outcome, Backoff backoff) {}
 
     private final Environment environment;
@@ -38,8 +44,10 @@ final class DeferredSender {
     private final Consumer<List<DeferredTap>> onFinished;
     private final Backoff backoff;
     private final ArrayDeque<OfflinePayment> queue = new ArrayDeque<>();
+    private final ArrayDeque<OfflinePayment> skippedTaps = new ArrayDeque<>();
     private final Map<Hash, BlockedTap> blockedBySpendId = new HashMap<>();
     private long blockedAmount;
+    private long nextProbeMillis = Long.MIN_VALUE;
     private int roundSize = FIRST_ROUND_SIZE;
     private int failureCount;
     private boolean isRoundPending;
@@ -92,6 +100,11 @@ final class DeferredSender {
             return;
         }
         List<OfflinePayment> batch = new ArrayList<>();
+        boolean hasProbe =
+                !skippedTaps.isEmpty() && (failureCount > 0 || environment.getMonotonicMillis() >= nextProbeMillis);
+        if (hasProbe) {
+            batch.add(skippedTaps.removeFirst());
+        }
         while (batch.size() < roundSize && !queue.isEmpty()) {
             batch.add(queue.removeFirst());
         }
@@ -108,38 +121,56 @@ final class DeferredSender {
                         CALL_TIMEOUT,
                         result -> finishRound(
                                 batch,
+                                hasProbe,
                                 result instanceof CallResult.Success<List<DeferredOutcome>>(var outcomes)
                                                 && outcomes.size() == batch.size()
                                         ? outcomes
-                                        : Collections.nCopies(batch.size(), DeferredOutcome.ofPending(null))));
+                                        : List.of()));
     }
 
-    private void finishRound(List<OfflinePayment> batch, List<DeferredOutcome> outcomes) {
+    /** {@code outcomes} is empty if the call has failed. */
+    private void finishRound(List<OfflinePayment> batch, boolean hasProbe, List<DeferredOutcome> outcomes) {
         if (isStopped) {
             return;
         }
         List<DeferredTap> finished = new ArrayList<>();
-        int answeredCount = batch.size();
-        for (int index = 0; index < batch.size(); index++) {
+        int answeredCount = 0;
+        int admittedCount = 0;
+        boolean restartsPass = hasProbe;
+        for (int index = 0; index < outcomes.size(); index++) {
             OfflinePayment payment = batch.get(index);
             DeferredOutcome outcome = outcomes.get(index);
-            if (outcome.isBlocked()) {
-                blockTap(payment, outcome);
-            } else if (outcome.status() == DeferredOutcome.Status.PENDING) {
-                // At the end, so that the taps of one unreachable committee do not hold up the others.
-                queue.addLast(payment);
-                answeredCount--;
-            } else {
+            admittedCount += outcome.code() == RefusalCode.OVERLOADED ? 0 : 1;
+            if (outcome.status() != DeferredOutcome.Status.PENDING || outcome.equals(DeferredOutcome.NEEDS_REVERSAL)) {
                 blockedAmount -= blockedBySpendId.remove(payment.spend().id()) == null
                         ? 0
                         : payment.spend().amount();
                 finished.add(new DeferredTap(payment, outcome));
+                answeredCount++;
+            } else if (outcome.isBlocked()) {
+                blockTap(payment, outcome);
+                answeredCount++;
+            } else if (hasProbe && index == 0) {
+                skippedTaps.addFirst(payment);
+                nextProbeMillis = environment.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
+                restartsPass = false;
+            } else {
+                skippedTaps.addLast(payment);
+            }
+        }
+        if (outcomes.isEmpty()) {
+            for (int index = batch.size() - 1; index >= 0; index--) {
+                (hasProbe && index == 0 ? skippedTaps : queue).addFirst(batch.get(index));
+            }
+        } else if (restartsPass || queue.isEmpty()) {
+            while (!skippedTaps.isEmpty()) {
+                queue.addFirst(skippedTaps.removeLast());
             }
         }
         if (!finished.isEmpty()) {
             onFinished.accept(finished);
         }
-        roundSize = Math.clamp(2L * answeredCount, FIRST_ROUND_SIZE, DeferredMethods.MAX_BATCH_SIZE);
+        roundSize = Math.clamp(2L * admittedCount, FIRST_ROUND_SIZE, DeferredMethods.MAX_BATCH_SIZE);
         failureCount = answeredCount > 0 ? 0 : failureCount + 1;
         if (answeredCount > 0) {
             backoff.reset();

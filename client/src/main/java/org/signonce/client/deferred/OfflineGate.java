@@ -1,5 +1,6 @@
 package org.signonce.client.deferred;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Validation;
@@ -31,11 +33,23 @@ public final class OfflineGate {
     /** A terminal without limits only collects what it has deferred earlier. */
     private record Settings(OfflineLimits limits, PolicyPoller policy) {}
 
+    /** The terminal's reversals. */
+    public interface Reverser {
+        /** Returns whether an earlier process has logged the reversal of {@code payment}. */
+        boolean hasReversal(Payment payment);
+
+        /** Runs {@code onDurable} once the reversal is logged, and before it is sent. */
+        void reversePayment(Payment payment, Runnable onDurable);
+    }
+
+    private static final DeferredOutcome LOST_TO_CONFLICT =
+            new DeferredOutcome(DeferredOutcome.Status.LOST, RefusalCode.CONFLICT, null);
+
     private final NetworkParameters parameters;
     private final SpendValidator validator;
     private final DeferredLog log;
     private final DeferredSender sender;
-    private final SeenCoins seenCoins = new SeenCoins();
+    private final Reverser reverser;
     private final @Nullable Settings settings;
 
     private OfflineGate(
@@ -43,12 +57,14 @@ public final class OfflineGate {
             NetworkParameters parameters,
             GatewayRouter router,
             GatewayCredential credential,
-            @Nullable OfflineLimits limits) {
+            @Nullable OfflineLimits limits,
+            Reverser reverser) {
+        this.reverser = reverser;
         this.parameters = parameters;
         validator = new SpendValidator(parameters);
         log = new DeferredLog(environment, parameters.networkId());
         sender = new DeferredSender(environment, router, credential, this::finishTaps);
-        for (OfflinePayment payment : log.getPending()) {
+        for (OfflinePayment payment : List.copyOf(log.getPending())) {
             Spend spend = payment.spend();
             if (!spend.payee().key().equals(credential.merchant())
                     || spend.paymentId().terminalId() != credential.terminalId()) {
@@ -57,8 +73,11 @@ public final class OfflineGate {
                                 .formatted(
                                         spend.payee().key(), spend.paymentId().terminalId()));
             }
-            seenCoins.add(spend);
-            sender.add(payment);
+            if (reverser.hasReversal(payment.payment())) {
+                recordOutcomes(List.of(new DeferredTap(payment, LOST_TO_CONFLICT)));
+            } else {
+                sender.add(payment);
+            }
         }
         settings = limits == null ? null : new Settings(limits, new PolicyPoller(environment, router, credential));
     }
@@ -69,10 +88,11 @@ public final class OfflineGate {
             NetworkParameters parameters,
             GatewayRouter router,
             GatewayCredential credential,
-            @Nullable OfflineLimits limits) {
+            @Nullable OfflineLimits limits,
+            Reverser reverser) {
         return limits == null && !DeferredLog.exists(environment)
                 ? null
-                : new OfflineGate(environment, parameters, router, credential, limits);
+                : new OfflineGate(environment, parameters, router, credential, limits, reverser);
     }
 
     /** Returns whether the terminal is offline and would defer a tap of {@code amount}. */
@@ -87,14 +107,21 @@ public final class OfflineGate {
                 + present.limits().consentDuration().toMillis();
     }
 
-    /** Notes an online tap, whose coins no offline tap may use again. */
-    public void recordOnlineTap(Payment payment, PaymentOutcome outcome) {
+    /** Notes the coins of an online tap, which no offline tap may use again. A forgery must not block the true owner's coins. */
+    public void recordOnlineTap(Payment payment) {
+        if (settings != null && isValid(payment)) {
+            log.appendSeenCoins(payment.spend());
+        }
+    }
+
+    /** Runs {@code onDurable} once the coins of all taps so far would be seen after a power loss. */
+    public void awaitSeenCoins(Runnable onDurable) {
+        log.awaitRecords(onDurable);
+    }
+
+    public void recordOnlineOutcome(PaymentOutcome outcome) {
         if (settings != null) {
             settings.policy().recordOutcome(outcome);
-            // A forgery must not block the true owner's coins.
-            if (outcome.isAccepted() || isValid(payment)) {
-                seenCoins.add(payment.spend());
-            }
         }
     }
 
@@ -105,11 +132,9 @@ public final class OfflineGate {
         if (!isValid(payment.payment())) {
             return OfflineRefusal.INVALID_PAYMENT;
         }
-        if (seenCoins.overlaps(payment.spend())) {
+        if (log.hasSeenCoins(payment.spend())) {
             return OfflineRefusal.COINS_SEEN;
         }
-        // Also if it is refused, because its reversal will take the coins.
-        seenCoins.add(payment.spend());
         OfflineRefusal refusal = checkLimits(payment.spend().amount());
         refusal = refusal != null ? refusal : checkTerms(payment);
         if (refusal == null) {
@@ -117,6 +142,9 @@ public final class OfflineGate {
                 sender.add(payment);
                 onDurable.run();
             });
+        } else {
+            // Its reversal will take the coins.
+            log.appendSeenCoins(payment.spend());
         }
         return refusal;
     }
@@ -193,7 +221,21 @@ public final class OfflineGate {
         return payment.consentEndMillis() < lastAcceptMillis ? null : OfflineRefusal.LOCK_EXPIRES;
     }
 
-    private void finishTaps(List<DeferredTap> finished) {
+    private void finishTaps(List<DeferredTap> taps) {
+        List<DeferredTap> finished = new ArrayList<>();
+        for (DeferredTap tap : taps) {
+            if (tap.outcome().equals(DeferredOutcome.NEEDS_REVERSAL)) {
+                reverser.reversePayment(
+                        tap.payment().payment(),
+                        () -> recordOutcomes(List.of(new DeferredTap(tap.payment(), LOST_TO_CONFLICT))));
+            } else {
+                finished.add(tap);
+            }
+        }
+        recordOutcomes(finished);
+    }
+
+    private void recordOutcomes(List<DeferredTap> finished) {
         log.appendOutcomes(finished);
         for (DeferredTap tap : finished) {
             if (tap.outcome().status() == DeferredOutcome.Status.LOST) {

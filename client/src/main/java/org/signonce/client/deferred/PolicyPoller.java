@@ -1,7 +1,9 @@
 package org.signonce.client.deferred;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.signonce.client.dispatch.GatewayRouter;
@@ -17,6 +19,7 @@ import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 
 /**
  * Keeps a terminal's copy of the {@link OfflinePolicy} current, and thereby tells whether it is offline. Nothing is stored, because a bound on
@@ -39,8 +42,8 @@ final class PolicyPoller {
     private final long partitionKey;
 
     private final SequencedMap<PublicKey, Long> denialEndsByOwner = new LinkedHashMap<>();
+    private final Map<Endpoint, OfflinePolicy.Cursor> cursorsByGateway = new HashMap<>();
     private Set<Integer> committeeIds = Set.of();
-    private OfflinePolicy.Cursor cursor = OfflinePolicy.Cursor.START;
     private Cancellable timer = Cancellable.NONE;
     private int attemptIndex;
     private int failureCount;
@@ -108,18 +111,20 @@ final class PolicyPoller {
     private void poll() {
         isPolling = true;
         LedgerTimeBound.QueryTime queryTime = timeBound.beginQuery();
+        Endpoint gateway = router.selectGateway(partitionKey, attemptIndex);
         environment
                 .getNetwork()
                 .call(
-                        router.selectGateway(partitionKey, attemptIndex),
+                        gateway,
                         DeferredMethods.GET_OFFLINE_POLICY,
-                        new DeferredMethods.PolicyRequest(credential, cursor),
+                        new DeferredMethods.PolicyRequest(
+                                credential, cursorsByGateway.getOrDefault(gateway, OfflinePolicy.Cursor.START)),
                         CALL_TIMEOUT,
                         result -> {
                             isPolling = false;
                             long delayMillis = switch (result) {
                                 case CallResult.Success<OfflinePolicy>(OfflinePolicy policy) ->
-                                    applyPolicy(queryTime, policy);
+                                    applyPolicy(gateway, queryTime, policy);
                                 case CallResult.Failure<OfflinePolicy> failure -> applyFailure(failure.code());
                             };
                             timer = environment.schedule(
@@ -130,7 +135,7 @@ final class PolicyPoller {
     }
 
     /** Returns the longest delay until the next poll. */
-    private long applyPolicy(LedgerTimeBound.QueryTime queryTime, OfflinePolicy policy) {
+    private long applyPolicy(Endpoint gateway, LedgerTimeBound.QueryTime queryTime, OfflinePolicy policy) {
         timeBound.offerBound(queryTime, policy.timeBoundMillis());
         answerTimeMillis = getTimeBoundMillis();
         committeeIds = Set.copyOf(policy.committeeIds());
@@ -141,7 +146,7 @@ final class PolicyPoller {
                 denialEndsByOwner.pollFirstEntry();
             }
         }
-        cursor = policy.cursor();
+        cursorsByGateway.put(gateway, policy.cursor());
         hasPolicy |= !policy.hasMore();
         long delayMillis = recordAnswer();
         return policy.hasMore() ? 0 : delayMillis;

@@ -1,7 +1,10 @@
 package org.signonce.client.deferred;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.Spend;
@@ -20,8 +23,8 @@ final class SeenCoins {
         return spend.inputs().stream().anyMatch(input -> getRanges(input).overlaps(input.offset(), input.end()));
     }
 
-    void add(Spend spend) {
-        for (Input input : spend.inputs()) {
+    void add(List<Input> inputs) {
+        for (Input input : inputs) {
             IntervalSet ranges = getRanges(input).add(input.offset(), input.end());
             rangesByLockId.putLast(
                     input.lockId(),
@@ -32,6 +35,20 @@ final class SeenCoins {
                 rangesByLockId.pollFirstEntry();
             }
         }
+    }
+
+    int getLockCount() {
+        return rangesByLockId.size();
+    }
+
+    /** Adding the result restores the ranges and the order of their locks. */
+    Stream<Input> streamRanges() {
+        return rangesByLockId.entrySet().stream().flatMap(entry -> {
+            IntervalSet ranges = entry.getValue();
+            return IntStream.range(0, ranges.getIntervalCount())
+                    .mapToObj(index -> new Input(
+                            entry.getKey(), ranges.getStart(index), ranges.getEnd(index) - ranges.getStart(index)));
+        });
     }
 
     private IntervalSet getRanges(Input input) {

@@ -3,8 +3,11 @@ package org.signonce.client.terminal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.Invoice;
 import org.signonce.client.deferred.DeferralResult;
@@ -126,10 +129,25 @@ public final class TerminalHost {
             Environment environment, NetworkDirectory directory, TerminalConfig config, GatewayCredential credential) {
         TerminalHost host = new TerminalHost(environment, directory, config, TerminalObserver.NONE);
         host.successors = new SuccessorIds(environment.getRandom(), host.networkId);
-        host.recoverIntents((merchant, terminalId) ->
+        Set<Hash> intentSpendIds = host.recoverIntents((merchant, terminalId) ->
                 merchant.equals(credential.merchant()) && terminalId == credential.terminalId() ? credential : null);
-        host.offline =
-                OfflineGate.open(environment, directory.parameters(), host.router, credential, config.offlineLimits());
+        host.offline = OfflineGate.open(
+                environment,
+                directory.parameters(),
+                host.router,
+                credential,
+                config.offlineLimits(),
+                new OfflineGate.Reverser() {
+                    @Override
+                    public boolean hasReversal(Payment payment) {
+                        return intentSpendIds.contains(payment.id());
+                    }
+
+                    @Override
+                    public void reversePayment(Payment payment, Runnable onDurable) {
+                        host.reverseOfflineTap(credential, payment, onDurable);
+                    }
+                });
         return host;
     }
 
@@ -206,14 +224,18 @@ public final class TerminalHost {
             environment.execute(() -> report.accept(new DeferralResult(refusal)));
             return;
         }
+        OfflineGate gate = Objects.requireNonNull(offline);
+        reverseOfflineTap(
+                tap.credential,
+                payment.payment(),
+                () -> gate.awaitSeenCoins(() -> report.accept(new DeferralResult(refusal))));
+    }
+
+    private void reverseOfflineTap(GatewayCredential credential, Payment payment, Runnable onDurable) {
         pendingReversalCount++;
-        long intentId = intents.openIntent(
-                networkId,
-                payment.payment().signedSpend(),
-                List.of(),
-                () -> report.accept(new DeferralResult(refusal)));
-        intents.awaitDurable(() -> reversals.add(
-                intentId, new ReversalRequest(tap.credential, payment.payment()), /* isNetworkFailure= */ true));
+        long intentId = intents.openIntent(networkId, payment.signedSpend(), List.of(), onDurable);
+        intents.awaitDurable(
+                () -> reversals.add(intentId, new ReversalRequest(credential, payment), /* isNetworkFailure= */ true));
     }
 
     public OfflineStatus getOfflineStatus() {
@@ -260,7 +282,13 @@ public final class TerminalHost {
         List<Hash> seeds = successors == null
                 ? List.of()
                 : successors.recordSubmission(tap, router.createHomeFilter(tap.credential.merchant()));
-        attempt.intentId = intents.openIntent(networkId, payment.signedSpend(), seeds, () -> sendPayment(tap, attempt));
+        Runnable send = () -> sendPayment(tap, attempt);
+        OfflineGate gate = offline;
+        attempt.intentId = intents.openIntent(
+                networkId, payment.signedSpend(), seeds, gate == null ? send : () -> gate.awaitSeenCoins(send));
+        if (gate != null) {
+            gate.recordOnlineTap(payment);
+        }
     }
 
     /** Consumes the tap's payment ID. Returns whether a submitted tap was still undecided and so ends as aborted. */
@@ -360,7 +388,8 @@ public final class TerminalHost {
         }
     }
 
-    private void recoverIntents(CredentialSource credentials) {
+    /** Returns the IDs of the intents' spends. */
+    private Set<Hash> recoverIntents(CredentialSource credentials) {
         Map<Long, IntentLog.Intent> recovered = intents.recover(networkId);
         int uncheckedCount = recovered.size() - MAX_CHECKED_VERSION_1_INTENTS;
         for (Map.Entry<Long, IntentLog.Intent> intent : recovered.entrySet()) {
@@ -371,6 +400,9 @@ public final class TerminalHost {
                 resumeReversal(intent.getKey(), intent.getValue(), credentials, isRecent);
             }
         }
+        return recovered.values().stream()
+                .map(intent -> intent.signedSpend().id())
+                .collect(Collectors.toSet());
     }
 
     /** Another network would refuse the spend as invalid, which would end its reversal. */
@@ -416,7 +448,7 @@ public final class TerminalHost {
         tap.attempt = null;
         undecidedTapCount--;
         if (offline != null) {
-            offline.recordOnlineTap(attempt.payment, outcome);
+            offline.recordOnlineOutcome(outcome);
         }
         if (outcome.isAccepted()) {
             acceptTap(tap, attempt);

@@ -9,10 +9,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.client.Invoice;
 import org.signonce.client.Terminal;
 import org.signonce.client.deferred.DeferralResult;
+import org.signonce.client.deferred.DeferredTap;
 import org.signonce.client.deferred.OfflineLimits;
 import org.signonce.client.deferred.OfflineRefusal;
 import org.signonce.protocol.Payment;
@@ -253,6 +259,96 @@ class OfflineTerminalTest {
         gate.machine.losePower();
         gate.machine.replaceDisk(disk);
         assertThatThrownBy(gate::restartAfterPowerLoss).isInstanceOf(StorageException.class);
+    }
+
+    @Test
+    void coinsOfAcceptedAbortedRefusedAndCollectedTapsStaySeenAfterAPowerLoss() {
+        Tap accepted = gate.beginTap(10);
+        TapResult result = gate.simulation.await(callback -> gate.host.submit(
+                accepted, gate.signPayment(accepted.getInvoice()), Terminal.DEFAULT_TAP_TIMEOUT, callback));
+        assertThat(result).isEqualTo(TapResult.ACCEPTED);
+        Tap aborted = gate.beginTap(10);
+        gate.host.submit(aborted, gate.signPayment(aborted.getInvoice()), Terminal.DEFAULT_TAP_TIMEOUT, _ -> {});
+        assertThat(gate.host.abort(aborted)).isTrue();
+        gate.goOffline();
+        assertThat(gate.deferTap(10, invoice -> payUntil(invoice, 1)).refusal())
+                .isEqualTo(OfflineRefusal.CONSENT_TOO_SHORT);
+        assertThat(gate.deferTap(10, gate::payOffline).isDeferred()).isTrue();
+        gate.collector = _ -> DeferredOutcome.COLLECTED;
+        gate.goOffline();
+        assertThat(gate.host.getOfflineStatus().pendingCount()).isZero();
+
+        gate.restartAfterPowerLoss();
+        gate.goOffline();
+
+        gate.nextOffset = 0;
+        assertThat(Stream.generate(() -> gate.deferTap(10, gate::payOffline).refusal())
+                        .limit(4))
+                .containsOnly(OfflineRefusal.COINS_SEEN);
+        assertThat(gate.deferTap(10, gate::payOffline).isDeferred()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void collectsOldestFirstAfterFailedRounds(boolean hasGatewayAnswered) {
+        List<OfflinePayment> taps = deferTaps(250);
+        if (hasGatewayAnswered) {
+            gate.restoreUplink();
+        }
+        gate.simulation.runFor(TIMEOUT);
+        List<OfflinePayment> collected = new ArrayList<>();
+        gate.collector = payment -> {
+            collected.add(payment);
+            return DeferredOutcome.COLLECTED;
+        };
+        gate.restoreUplink();
+        gate.simulation.runUntil(() -> collected.size() == taps.size(), TIMEOUT);
+
+        if (hasGatewayAnswered) {
+            // The rest of the round whose probe has succeeded.
+            List<OfflinePayment> overtaking = List.copyOf(collected.subList(1, 8));
+            collected.removeAll(overtaking);
+            taps.removeAll(overtaking);
+        }
+        assertThat(collected).isEqualTo(taps);
+    }
+
+    @Test
+    void oldestTapsWithoutAQuorumHoldUpNoOther() {
+        List<OfflinePayment> failing = deferTaps(250).subList(0, 240);
+        gate.collector = payment -> failing.contains(payment)
+                ? DeferredOutcome.ofPending(RefusalCode.QUORUM_UNAVAILABLE)
+                : DeferredOutcome.COLLECTED;
+        gate.restoreUplink();
+        gate.simulation.runFor(Duration.ofSeconds(45));
+
+        assertThat(gate.host.getOfflineStatus().pendingCount()).isEqualTo(240);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void tapWithSplitVotesIsEitherCollectedOrReversedAndLostAfterAPowerLoss(int diskOperationCount) {
+        OfflinePayment tap = deferTaps(1).getFirst();
+        gate.simulation.runFor(TIMEOUT);
+        gate.collector = _ -> DeferredOutcome.NEEDS_REVERSAL;
+        gate.restoreUplink();
+        gate.machine.losePowerAfterDiskOperations(diskOperationCount);
+        gate.simulation.tryRunUntil(() -> !gate.machine.isRunning(), TIMEOUT);
+        gate.collector = _ -> DeferredOutcome.COLLECTED;
+        gate.restartAfterPowerLoss();
+        gate.simulation.runFor(TIMEOUT);
+
+        assertThat(gate.host.getOfflineStatus().pendingCount()).isZero();
+        assertThat(gate.gateways.listReversedIds().contains(tap.spend().id()))
+                .isEqualTo(gate.host.getOfflineStatus().lostCount() == 1);
+    }
+
+    private List<OfflinePayment> deferTaps(int tapCount) {
+        gate.goOffline();
+        IntStream.range(0, tapCount).forEach(_ -> gate.deferTap(1, gate::payOffline));
+        return gate.host.listDeferredTaps().stream()
+                .map(DeferredTap::payment)
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     private OfflinePayment consent(Payment payment, Invoice invoice) {

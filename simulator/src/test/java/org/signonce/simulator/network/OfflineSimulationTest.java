@@ -100,6 +100,15 @@ class OfflineSimulationTest {
     }
 
     @Test
+    void findsAGatewayThatHasACollectableTapReversed() {
+        expectViolation(
+                "HONEST_FARE_COLLECTED",
+                rewriteOutcomes(outcome ->
+                        outcome.equals(DeferredOutcome.COLLECTED) ? DeferredOutcome.NEEDS_REVERSAL : outcome),
+                HONEST);
+    }
+
+    @Test
     void findsAGatewayThatWithholdsTheProof() {
         expectViolation(
                 "LOSS_REPORTED",
