@@ -706,7 +706,7 @@ paths:
       operationId: createWebhook
       tags: [webhooks]
       summary: Post the events of the merchant to a URL
-      description: Needs the merchant's key. An equal request returns the same webhook and secret. webhooks.md describes the messages.
+      description: Needs the merchant's key. An equal request returns the same webhook, but its secret only for 10 minutes, and until a list has shown the webhook. webhooks.md describes the messages.
       requestBody:
         required: true
         content:
@@ -930,7 +930,7 @@ paths:
       operationId: createAcquirerWebhook
       tags: [webhooks]
       summary: Post the events of all merchants to a URL
-      description: Needs the scope `webhooks`. An equal request returns the same webhook and secret. webhooks.md describes the messages.
+      description: Needs the scope `webhooks`. An equal request returns the same webhook, but its secret only for 10 minutes, and until a list has shown the webhook. webhooks.md describes the messages.
       security: [{acquirerKey: []}]
       requestBody:
         required: true
@@ -1249,7 +1249,7 @@ components:
       properties:
         merchant: {$ref: "#/components/schemas/Key"}
         signature: {$ref: "#/components/schemas/Hex", description: "The merchant's consent, unless the account is already bound to this acquirer."}
-        reference: {type: [string, "null"], minLength: 1, maxLength: 255, description: The acquirer's own ID.}
+        reference: {type: [string, "null"], minLength: 1, maxLength: 255, description: The acquirer's own ID. One that another merchant has gets `reference_reused`.}
         max_amount: {type: [integer, "null"], format: int64, minimum: 0, maximum: 9007199254740991, description: The largest payment.}
         name: {type: [string, "null"], minLength: 1, maxLength: 255}
         status: {$ref: "#/components/schemas/HolderStatus"}
