@@ -10,7 +10,7 @@ Only files before the snapshot were archived. A snapshot is taken only when a ba
 ## Fix
 
 The archive takes every committed file, whatever the snapshot. The primary reports its committed log position, and the history derived up to it, once a second and after each step of a replay. On a mirror, every durable record is committed.
-A replay on a short disk waits for the archiver after each step, so it needs no more space than the first run did.
+A replay on a short disk waits for the archiver after each step, so it needs no more space than the first run did. It pauses while the disk is exhausted and the archive fails.
 
 - The derived file in which the snapshot ends stays local, because a restart appends to it. The report pauses while a snapshot is saved, so that this holds for the next snapshot too.
 - A replay now derives files that the archive already has. They should be equal, but an archive can outlive both data directories. So the archiver compares the bytes before it trusts an existing file.

@@ -83,6 +83,26 @@ class LedgerLimitsTest {
     }
 
     @Test
+    void replayOnAnExhaustedDiskWaitsForTheArchive() {
+        ledger.getPrimary(1).losePower();
+        ledger.simulation.runFor(Duration.ofSeconds(3));
+        pay(12_000);
+        ledger.simulation.runFor(Duration.ofSeconds(20));
+        long logBytes = getStatus("log_bytes");
+        primary.losePower();
+        primary.getSecondDisk().setAbsent(true);
+        primary.getDisk().setReportedCapacityBytes(100 << 20);
+
+        ledger.start(primary);
+        ledger.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(getStatus("log_bytes")).as("the replay's position").isLessThan(logBytes);
+        primary.getSecondDisk().setAbsent(false);
+        primary.getDisk().setReportedCapacityBytes(Long.MAX_VALUE);
+        assertReceiptsHoldAfterTheOutage();
+    }
+
+    @Test
     void replayOfExpiredHoldsLoadsTheirSpendsInSteps() {
         int holdCount = 40_000;
         ledger.config = new LedgerConfig(0, 0, 0, 0);

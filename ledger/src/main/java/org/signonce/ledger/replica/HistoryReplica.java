@@ -64,7 +64,7 @@ public final class HistoryReplica implements StorageScrubber.Repairer {
         metrics.registerGauge(
                 "signonce_ledger_archive_failing",
                 "1 while old history cannot move to the archive",
-                () -> archiver.getArchiveError() == null ? 0 : 1);
+                () -> isArchiveFailing() ? 1 : 0);
         metrics.registerGauge(
                 "signonce_ledger_history_complete",
                 "1 if this node holds the whole history and its index",
@@ -112,6 +112,10 @@ public final class HistoryReplica implements StorageScrubber.Repairer {
     /** Runs {@code onArchived} once the archive has taken all that it can. */
     public void awaitArchived(Runnable onArchived) {
         archiver.awaitIdle(onArchived);
+    }
+
+    public boolean isArchiveFailing() {
+        return archiver.getArchiveError() != null;
     }
 
     /** Passes the part of this node's derived streams that the peer holds to {@code callback}, if the peer reports one. */

@@ -440,13 +440,27 @@ public final class Partition {
 
     /** Waiting for the writes bounds the history that is only in memory, and waiting for the archive that in the data directory. */
     private void finishReplayStep(long position, long committedPosition, Runnable onFinished) {
-        Runnable report = position <= committedPosition ? prepareCommittedReport(position) : () -> {};
+        // A mirror that has lost its disk reports less than the committed log that this node has archived.
+        Runnable report = position <= Math.max(committedPosition, store.getLog().getStartPosition())
+                ? prepareCommittedReport(position)
+                : () -> {};
         historyWrites.run(() -> {}, () -> {
             report.run();
-            if (diskSpace.getLevel() == DiskSpace.Level.SUFFICIENT) {
-                onFinished.run();
+            awaitDiskSpace(onFinished);
+        });
+    }
+
+    /** A replay also derives the history that was archived, which may not fit the data directory while the archive fails. */
+    private void awaitDiskSpace(Runnable onAvailable) {
+        if (diskSpace.getLevel() == DiskSpace.Level.SUFFICIENT) {
+            onAvailable.run();
+            return;
+        }
+        replica.awaitArchived(() -> {
+            if (diskSpace.getLevel() == DiskSpace.Level.EXHAUSTED && replica.isArchiveFailing()) {
+                environment.schedule(ARCHIVE_REPORT_INTERVAL, () -> awaitDiskSpace(onAvailable));
             } else {
-                replica.awaitArchived(onFinished);
+                onAvailable.run();
             }
         });
     }
