@@ -79,7 +79,9 @@ async function verifyEmptyWallet({ context, synchronize }: TransferSender): Prom
   const movementCount = await ledger.getMovementCount(owner);
   await ledger.awaitCredits();
   await synchronize();
-  return sumFunds(context) === 0n && (await ledger.getMovementCount(owner)) === movementCount;
+  return (
+    !context.hasSkippedPartition && sumFunds(context) === 0n && (await ledger.getMovementCount(owner)) === movementCount
+  );
 }
 
 /** Sends whatever can move, until the wallet is empty or `deadline` has passed. It needs no state, so it can be repeated. */
