@@ -39,7 +39,7 @@ class PortReservationTest {
         // Each of these nodes has the first slot of its block, which follows the lock.
         List<Integer> lockPorts = Stream.of(
                         deployment.nodes().stream()
-                                .min(Comparator.comparing(NodeSpec::port))
+                                .min(Comparator.comparingInt(NodeSpec::port))
                                 .orElseThrow(),
                         LocalCluster.chooseNextNode(deployment, "operator-0", Set.of()),
                         LocalCluster.chooseNextGatewayGroup(deployment).getFirst())
