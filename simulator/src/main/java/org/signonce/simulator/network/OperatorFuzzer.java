@@ -65,17 +65,21 @@ final class OperatorFuzzer {
     private void serveOtherAnswers(Method<?, ?> method, Method<?, ?> sourceMethod) {
         List<byte[]> responses = responsesByMethodId.computeIfAbsent(sourceMethod.id(), _ -> new ArrayList<>());
         server.getNetwork()
-                .register(new Method<>(method.id(), method.name(), method.access(), RAW, RAW), (_, _, responder) -> {
-                    testbed.counters.increment("operator_response." + method.name());
-                    if (responses.isEmpty()) {
-                        responder.fail(testbed.drawElement(List.of(ErrorCode.values())), "no answer to copy");
-                    } else {
-                        byte[] response = testbed.drawElement(responses);
-                        // The monitors decode every statement, and take it as its signer's.
-                        responder.respond(
-                                method.equals(GuarantorMethods.REQUEST_STATEMENTS) ? response : drawCopy(response));
-                    }
-                });
+                .register(
+                        new Method<>(method.id(), method.name(), method.access(), method.requestCodec(), RAW),
+                        (_, _, responder) -> {
+                            testbed.counters.increment("operator_response." + method.name());
+                            if (responses.isEmpty()) {
+                                responder.fail(testbed.drawElement(List.of(ErrorCode.values())), "no answer to copy");
+                            } else {
+                                byte[] response = testbed.drawElement(responses);
+                                // The monitors decode every statement, and take it as its signer's.
+                                responder.respond(
+                                        method.equals(GuarantorMethods.REQUEST_STATEMENTS)
+                                                ? response
+                                                : drawCopy(response));
+                            }
+                        });
     }
 
     private void copyMessage(Message message) {
