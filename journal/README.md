@@ -174,6 +174,9 @@ and mark the entries that it supersedes.
 - [A voter that crashed while it installed a snapshot appended nothing](bugs/crash-during-snapshot-installation.md)
 - [A group without guarantors kept failed taps' money](bugs/cut-off-group-keeps-reversals.md). **Superseded** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
 - [A gateway halted on a damaged outbox entry](bugs/damaged-outbox-entry.md)
+- [A deferred tap with a hold's ID was collected, and expired unpaid](bugs/deferred-tap-with-hold-id.md)
+- [A deferred tap with partial votes paid nobody for 30 days](bugs/deferred-tap-with-partial-votes.md)
+- [A long deny list left a gate on a slow link without a policy](bugs/deny-list-stalls-slow-terminal.md)
 - [A dishonest relay kept accepted payments from the ledger](bugs/dishonest-relay.md)
 - [A gateway failed taps while it submitted its backlog](bugs/draining-backlog-failed-taps.md)
 - [Terminals dropped reversals, or never delivered them](bugs/dropped-reversals.md)
@@ -193,6 +196,7 @@ and mark the entries that it supersedes.
 - [The ledger halted on a full disk](bugs/full-ledger-disk.md)
 - [A repeated `fund` without an ID locked the amount twice](bugs/fund-repeated-without-request-id.md)
 - [TypeScript submitted a funding that it had failed to store](bugs/funding-submitted-before-it-was-stored.md)
+- [A gate deferred coins that it had seen](bugs/gate-forgets-seen-coins.md)
 - [Nobody submitted the payments of a gateway whose disk hung](bugs/gateway-disk-hangs.md)
 - [A grown operator's shards had one member, and one restored disk signed twice](bugs/grown-operator-keeps-one-member.md)
 - [A TypeScript wallet let half of a lock expire](bugs/half-of-a-lock-expired.md)
@@ -227,6 +231,7 @@ and mark the entries that it supersedes.
 - [A new committee's lock was proven before gateways knew the committee](bugs/new-committee-proven-early.md)
 - [A new disk gave a payment ID to the losing spend](bugs/new-disk-adopts-losing-spend.md). **Superseded in part** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [A new disk knew no announcements during a ledger outage](bugs/new-disk-misses-announcements.md)
+- [The oldest deferred tap was collected late](bugs/oldest-deferred-tap-collected-late.md)
 - [One merchant kept the reversals of others refused](bugs/one-merchant-took-every-probe.md)
 - [One owner halted or stalled the guarantors](bugs/one-owner-halts-guarantors.md)
 - [One operator or anonymous caller ended any node](bugs/one-peer-exhausted-the-heap.md)
@@ -249,6 +254,7 @@ and mark the entries that it supersedes.
 - [A reclaimed lock was in no balance field until its credit arrived](bugs/reclaim-in-transit.md)
 - [A reclaim displaced a timely certificate that no gateway had submitted](bugs/reclaim-overtakes-anonymous-certificate.md)
 - [Maintenance undid `reclaim`](bugs/reclaim-undone-by-maintenance.md)
+- [A recovery by code took a deferred tap's money, and had the shopper denied](bugs/recovery-accuses-shopper.md)
 - [Machines that a recovery omitted voted again, and new machines were not announced](bugs/recovery-omits-nodes.md)
 - [One refund ID paid twice](bugs/refund-id-pays-twice.md)
 - [A refund ID that was a string was read as hexadecimal](bugs/refund-id-read-as-hexadecimal.md)
@@ -270,7 +276,9 @@ and mark the entries that it supersedes.
 - [Repeated announcements used up the serials](bugs/repeated-announcements-use-up-serials.md)
 - [The votes of a repeated or refused certificate yielded no evidence](bugs/repeated-certificate-yields-no-evidence.md). **Superseded in part** by [A further certificate adds its equivocators to a claim](decisions/claims-of-further-certificates.md)
 - [A repeated operation named another batch](bugs/repeated-operation-named-another-batch.md)
+- [Repeated payments exhaust the heap of a gateway group (open)](bugs/repeated-payments-exhaust-the-heap.md)
 - [One `replace_key` request applied twice](bugs/replace-key-request-applied-twice.md)
+- [A primary could not replay the expiry of many holds](bugs/replay-of-expired-holds-exhausted-the-heap.md)
 - [TypeScript forgot a request ID seconds after its result](bugs/request-id-expired-early.md)
 - [A wallet that was restored in the other SDK paid a request ID again](bugs/request-ids-differed-between-sdks.md)
 - [Request IDs fill the acquirer's table (open)](bugs/request-ids-fill-the-table.md)
@@ -285,6 +293,7 @@ and mark the entries that it supersedes.
 - [An accepted or valid payment got a final refusal](bugs/retry-gets-final-refusal.md)
 - [Another group refused the retry of a paid payment](bugs/retry-refused-at-another-group.md). **Superseded** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [A voided tap's money waits for the group that reversed it](bugs/return-waits-for-stopped-group.md). **Superseded** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
+- [A returned disk of the primary stopped the ledger](bugs/returned-primary-disk-stopped-the-ledger.md)
 - [A backlog of reversals failed payments](bugs/reversal-backlog-fails-payments.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
 - [Pending reversals kept a Node.js process alive](bugs/reversals-keep-process-alive.md)
 - [A crash of partition 0 hid the revocation of a voting key](bugs/revocation-hidden-by-a-crash.md)
@@ -295,7 +304,10 @@ and mark the entries that it supersedes.
 - [`send` without a request ID paid twice or dropped a transfer](bugs/send-without-request-id.md)
 - [The shard map's log with a large map, a slow disk or a damaged file](bugs/shard-map-log-limits.md)
 - [A tap halted a gateway of 0.2.0](bugs/signed-proof-halts-old-gateway.md). **Superseded** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
+- [One silent committee made gates lose the other committee's deferred taps](bugs/silent-committee-starves-collection.md)
+- [A Java gate whose clock was two years slow connected to nothing](bugs/slow-clock-fails-tls.md)
 - [Gateways recovered slowly from a backlog](bugs/slow-recovery-from-a-backlog.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
+- [An outage of one partition filled another's disk for good](bugs/stalled-batch-filled-the-disk.md)
 - [A stopped cluster lost its ports](bugs/stopped-cluster-loses-its-ports.md)
 - [Keys without money kept an acquirer from creating merchants](bugs/strangers-used-up-the-merchant-accounts.md)
 - [Timeouts did not shrink the window of submissions](bugs/submission-window-after-timeouts.md)
@@ -312,10 +324,12 @@ and mark the entries that it supersedes.
 - [One undecided certificate filled the outbox](bugs/undecided-certificate-fills-outbox.md)
 - [An unfrozen wallet paid from a recalled lock](bugs/unfrozen-wallet-paid-from-recalled-lock.md)
 - [A failover retried one unreachable source for ever](bugs/unreachable-copy-source.md)
+- [An unreadable sector stopped a node whose peer had the data](bugs/unreadable-sector-stopped-the-node.md)
 - [Two copies of a wallet paid one request ID during an outage of the ledger](bugs/unregistered-transfer-paid-twice.md)
 - [Two unsafe defaults](bugs/unsafe-defaults.md)
 - [One owner displaced other owners' unsettled records](bugs/unsettled-record-budget.md)
 - [The upgrade test counted returned coins twice](bugs/upgrade-test-counted-returns-twice.md)
+- [An outage of the quorum exhausted a primary's heap](bugs/voided-spends-exhausted-the-heap.md)
 - [A shard voted for settled coins during a catch-up](bugs/votes-during-catch-up.md)
 - [An older copy of a wallet paid a request ID again](bugs/wallet-copy-repeats-transfer.md). **Superseded in part** by [A wallet reads its key's transfers once after each opening](decisions/wallet-reads-transfers-after-opening.md) and by [The ledger decides which spend pays a request ID](decisions/ledger-registers-transfers.md)
 - [Wallet histories lacked or invented rows](bugs/wallet-history-rows.md)

@@ -3,6 +3,7 @@ package org.signonce.gateway.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.store.PaymentIdEntries.ABSENT;
 import static org.signonce.gateway.store.PaymentIdEntries.CONTESTED;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -233,6 +234,21 @@ class PaymentIdStoreTest {
 
         simulation.runFor(Duration.ofSeconds(6));
         assertThat(store.isFull()).isFalse();
+    }
+
+    @Test
+    void repeatedPaymentsStayWithinTheLimit() {
+        startStore(1, new PaymentIdLimits(4_000, 300, 100, 4, 1_000));
+        assignRandomIds(1, 1);
+        for (int repetition = 0; repetition < 50; repetition++) {
+            assignRandomIds(200, 2);
+            simulation.runFor(Duration.ofMillis(300));
+        }
+        long entryCount = store.getTable().getEntryCount();
+
+        expectFailure(
+                "repeated payments grow the table of payment IDs past its limit",
+                () -> assertThat(entryCount).isLessThanOrEqualTo(limits.maxEntryCount() + limits.laterPaymentCount()));
     }
 
     private JournalCursor writeLogWithCursor() {
