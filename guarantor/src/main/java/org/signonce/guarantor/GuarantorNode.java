@@ -89,6 +89,7 @@ public final class GuarantorNode implements Node {
                 directory.parameters().networkId(),
                 self.nodeId(),
                 REPLAY_STEP_PAGES * config.pageBytes(),
+                config.maxTableBytes(),
                 this::startServices);
         loader.start(mapStore, LOG_BYTES_PER_LOCK * config.standbyMinLockCount());
     }

@@ -16,7 +16,7 @@ import org.signonce.runtime.rpc.Network;
  * @param checkpointMinLogBytes the log size below which no checkpoint starts
  * @param checkpointBytesPerSecond the rate at which a checkpoint or a standby copy writes
  * @param maxUnsettledRecords how many old records of unsettled spends a node keeps before it coalesces by age alone
- * @param maxTableBytes the size of the lock table above which a node keeps only one old unsettled record for each 4 KiB of it
+ * @param maxTableBytes the budget of the lock table: a node coalesces records as it nears this size, and refuses votes at it
  * @param standbyMinLockCount the size of a shard from which its spare node keeps a standby copy
  * @param standbyIntervalMillis the time between two passes of a standby copy
  */
@@ -36,6 +36,9 @@ public record GuarantorConfig(
     /** A shard that no longer signs is copied in pages this much larger, because each round trip prolongs its pause. */
     public static final int SEALED_PAGE_FACTOR = 4;
 
+    /** The part of the heap that a node needs whatever the size of its table. */
+    private static final long RESERVED_HEAP_BYTES = 64L << 20;
+
     public static final GuarantorConfig DEFAULTS = new GuarantorConfig(
             16_384,
             2_000,
@@ -46,7 +49,7 @@ public record GuarantorConfig(
             256L << 20,
             16L << 20,
             4_000_000,
-            Runtime.getRuntime().maxMemory() / 4 * 3,
+            computeMaxTableBytes(Runtime.getRuntime().maxMemory()),
             1_000_000,
             10_000);
 
@@ -63,5 +66,9 @@ public record GuarantorConfig(
         Arguments.requirePositive("max_table_bytes", maxTableBytes);
         Arguments.requireInRange("standby_min_lock_count", standbyMinLockCount, 1, 1L << 40);
         Arguments.requirePositive("standby_interval_millis", standbyIntervalMillis);
+    }
+
+    private static long computeMaxTableBytes(long heapBytes) {
+        return Math.max(heapBytes - RESERVED_HEAP_BYTES, heapBytes / 2) / 4 * 3;
     }
 }

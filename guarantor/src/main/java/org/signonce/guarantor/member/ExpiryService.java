@@ -7,6 +7,7 @@ import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.TableBudget;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.rpc.CallResult;
@@ -37,7 +38,8 @@ public final class ExpiryService {
             LockStore store,
             ReplicaSet replicas) {
         this.environment = environment;
-        this.budget = new UnsettledRecordBudget(store.getTable(), config.maxUnsettledRecords(), config.maxTableBytes());
+        this.budget = new UnsettledRecordBudget(
+                store.getTable(), config.maxUnsettledRecords(), TableBudget.getSoftLimitBytes(config.maxTableBytes()));
         this.store = store;
         this.replicas = replicas;
         this.ledger = new LedgerClient(environment, directory);
@@ -71,8 +73,7 @@ public final class ExpiryService {
         Runnable scheduleNextRound = () -> environment.schedule(
                 Duration.ofMillis(Math.max(0, nextRoundMillis - environment.getMonotonicMillis())),
                 () -> runRound(partition));
-        new TableSweep(environment, budget, store.getTable(), replicas, settler, roundInterval, scheduleNextRound)
-                .runStep();
+        new TableSweep(environment, budget, store, replicas, settler, roundInterval, scheduleNextRound).runStep();
     }
 
     private void raiseFloor(long ledgerTimeMillis) {

@@ -11,6 +11,7 @@ import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardMap;
 import org.signonce.guarantor.store.RecordTable;
+import org.signonce.guarantor.store.TableBudget;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -92,7 +93,8 @@ public final class StandbyService {
         }
         long lockCount = table.countLocks(copy.range());
         long requiredBytes = table.getLiveBytes() + ESTIMATED_LOCK_BYTES * Math.max(0, sourceLockCount - lockCount);
-        if (requiredBytes > config.maxTableBytes() || lockCount > MAX_SIZE_RATIO * (double) sourceLockCount) {
+        long maxBytes = TableBudget.getSoftLimitBytes(config.maxTableBytes());
+        if (requiredBytes > maxBytes || lockCount > MAX_SIZE_RATIO * (double) sourceLockCount) {
             if (lockCount > 0) {
                 LOGGER.info(
                         "discarding the standby copy of shard {}: it has {} locks, the source {}, and the table needs {} of {} bytes",
@@ -100,7 +102,7 @@ public final class StandbyService {
                         lockCount,
                         sourceLockCount,
                         requiredBytes,
-                        config.maxTableBytes());
+                        maxBytes);
                 sessions.removeOverlapping(copy.range());
                 replicas.deleteUnassignedRanges();
             }

@@ -18,7 +18,6 @@ import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.runtime.Environment;
-import org.signonce.runtime.metrics.Counter;
 
 /**
  * One pass over the shards that a node serves. It deletes the expired locks and settles those with old records. Its steps
@@ -41,6 +40,7 @@ final class TableSweep {
 
     private final Environment environment;
     private final UnsettledRecordBudget budget;
+    private final LockStore store;
     private final RecordTable table;
     private final ReplicaSet replicas;
     private final LockSettler settler;
@@ -48,7 +48,7 @@ final class TableSweep {
     private final Runnable onFinished;
     private final Deque<ShardConfiguration> pendingShards;
     private final long lockCount;
-    private final Counter forcedCounter;
+
     private final List<LockSettlement> coalescedLocks = new ArrayList<>();
     private final List<LockKey> dueLocks = new ArrayList<>();
     private @Nullable KeyRange remainingKeys;
@@ -59,7 +59,7 @@ final class TableSweep {
     TableSweep(
             Environment environment,
             UnsettledRecordBudget budget,
-            RecordTable table,
+            LockStore store,
             ReplicaSet replicas,
             LockSettler settler,
             Duration roundInterval,
@@ -67,18 +67,14 @@ final class TableSweep {
         this.environment = environment;
         this.budget = budget;
         budget.startSweep();
-        this.table = table;
+        this.store = store;
+        this.table = store.getTable();
         this.replicas = replicas;
         this.settler = settler;
         this.roundInterval = roundInterval;
         this.onFinished = onFinished;
         this.pendingShards = new ArrayDeque<>(replicas.listServedShards());
         this.lockCount = Math.max(1, table.countLocks(KeyRange.ALL));
-        this.forcedCounter = environment
-                .getMetrics()
-                .getCounter(
-                        "signonce_guarantor_forced_coalescings_total",
-                        "Locks whose old records were coalesced without waiting for their settlement.");
     }
 
     void runStep() {
@@ -163,10 +159,12 @@ final class TableSweep {
             return;
         }
         long nowSeconds = LockStore.getTimeSeconds(environment);
+        List<LockKey> forcedLocks = new ArrayList<>();
         for (LockKey lock : locks) {
             if (budget.limitRecords(lock, spentRanges.get(lock), nowSeconds)) {
-                forcedCounter.increment();
+                forcedLocks.add(lock);
             }
         }
+        store.appendForcedCoalescings(forcedLocks);
     }
 }

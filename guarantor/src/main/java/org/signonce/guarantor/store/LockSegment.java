@@ -52,6 +52,11 @@ final class LockSegment {
 
         int protectedRecordCount = RecordTable.PROTECTED_RECORDS;
 
+        // Sums over all segments. addedBytes counts every increase of liveBytes.
+        long liveBytes;
+        long freeSlotBytes;
+        long addedBytes;
+
         Context(NetworkId networkId, long hashSeed) {
             this.networkId = networkId;
             this.hashSeed = hashSeed;
@@ -65,6 +70,12 @@ final class LockSegment {
     private final SettlementSchedule schedule = new SettlementSchedule();
     /** The {@link SpentPrefix#end} of scheduled slots. It is in no log or copy. */
     private final Int2LongOpenHashMap spentEnds = new Int2LongOpenHashMap(0);
+
+    private long decodedBytes;
+
+    // This segment's share of the sums in the context.
+    private long countedLiveBytes;
+    private long countedFreeSlotBytes;
 
     private long coveredAmount;
     private long maxSequence;
@@ -86,11 +97,26 @@ final class LockSegment {
         return slots;
     }
 
-    long getLiveBytes() {
-        return slots.getLiveBytes()
-                + decodedStates.values().stream()
-                        .mapToLong(LockState::getHeapBytes)
-                        .sum();
+    /** Frees the memory of all locks. The segment must not be used afterwards. */
+    void freeBlocks() {
+        slots.freeBlocks();
+        setCountedBytes(0, 0);
+    }
+
+    private void updateCountedBytes() {
+        setCountedBytes(slots.getLiveBytes() + decodedBytes, slots.getFreeSlotBytes());
+    }
+
+    private void setCountedBytes(long liveBytes, long freeSlotBytes) {
+        context.addedBytes += Math.max(0, liveBytes - countedLiveBytes);
+        context.liveBytes += liveBytes - countedLiveBytes;
+        context.freeSlotBytes += freeSlotBytes - countedFreeSlotBytes;
+        countedLiveBytes = liveBytes;
+        countedFreeSlotBytes = freeSlotBytes;
+    }
+
+    private long getDecodedBytes(int slot) {
+        return isDecoded(slot) ? decodedStates.get(slot).getHeapBytes() : 0;
     }
 
     /** Reads what a change of {@code slot} needs outside of {@link #getSlots}. It may be {@link SlotArray#ABSENT}. */
@@ -120,6 +146,8 @@ final class LockSegment {
             decodedStates.put(slot, state);
             slots.setValue(slot, context.writer.getBuffer(), 0, 0);
             context.scratchState = new LockState();
+            decodedBytes += state.getHeapBytes();
+            updateCountedBytes();
         }
         return state;
     }
@@ -304,9 +332,11 @@ final class LockSegment {
 
     void removeSlot(int slot) {
         coveredAmount -= slots.getCoveredAmount(slot);
+        decodedBytes -= getDecodedBytes(slot);
         decodedStates.remove(slot);
         spentEnds.remove(slot);
         slots.removeSlot(slot);
+        updateCountedBytes();
     }
 
     /** See {@link RecordTable#addSpentPrefixes}. */
@@ -405,9 +435,41 @@ final class LockSegment {
 
     /** See {@link RecordTable#limitOldRecords}. */
     boolean limitOldRecords(int slot, long nowSeconds, LockState.RangePredicate isExcess) {
+        return tryCoalesce(slot, state -> state.limitOldRecords(nowSeconds, context.protectedRecordCount, isExcess));
+    }
+
+    /** See {@link LockState#coalesceExcessRecords}. {@code slot} may be unused. */
+    boolean coalesceExcessRecords(int slot, long nowSeconds, long minAgeSeconds, LockState.RangePredicate isExcess) {
+        return !isInterval(slot)
+                && tryCoalesce(slot, state -> state.coalesceExcessRecords(nowSeconds, minAgeSeconds, isExcess));
+    }
+
+    /** Returns the work of {@link #coalesceExcessRecords}, in units of about one record. */
+    long estimateVisitCost(int slot) {
+        return isInterval(slot)
+                ? 1
+                : 4 + (slots.getValueLength(slot) + getDecodedBytes(slot)) / LockValue.MIN_RECORD_BYTES;
+    }
+
+    /** See {@link RecordTable#writeIntervals}. */
+    void writeIntervals(int slot, ByteWriter output) {
+        LockState state = decodeState(slot).copyIntervalsAndNewestRecord();
+        ByteWriter value = context.writer.reset();
+        state.write(value);
+        output.write(new PageLock(
+                slots.getKey(slot),
+                slots.getFallbackTimeMillis(slot),
+                state.getNextOffset(),
+                state.getCoveredAmount(),
+                value.getBuffer(),
+                0,
+                value.size()));
+    }
+
+    private boolean tryCoalesce(int slot, Predicate<LockState> coalescing) {
         long previousSequence = context.sequence;
         applyChange(slot, decodeState(slot), state -> {
-            boolean changed = state.limitOldRecords(nowSeconds, context.protectedRecordCount, isExcess);
+            boolean changed = coalescing.test(state);
             return state.enforceLimits() || changed;
         });
         return context.sequence > previousSequence;
@@ -449,6 +511,7 @@ final class LockSegment {
 
     /** Applies {@code change}, which returns whether it changed {@code state}. */
     private void applyChange(int slot, LockState state, Predicate<LockState> change) {
+        long previousBytes = getDecodedBytes(slot);
         if (change.test(state)) {
             boolean isDecoded = isDecoded(slot);
             if (!isDecoded || state.getRecordCount() <= MAX_ENCODED_RECORDS) {
@@ -463,6 +526,7 @@ final class LockSegment {
             } else {
                 state.trimCapacity();
             }
+            decodedBytes += getDecodedBytes(slot) - previousBytes;
             recordChange(slot, state.getNextOffset(), state.getCoveredAmount());
         }
     }
@@ -477,6 +541,7 @@ final class LockSegment {
     private void recordChange(int slot, long nextOffset, long lockAmount) {
         coveredAmount += lockAmount - slots.getCoveredAmount(slot);
         slots.setTotals(slot, nextOffset, lockAmount);
+        updateCountedBytes();
         mayHoldSeparateMarks |= nextOffset == 1;
         mayHoldRestrictions |= nextOffset > RestrictionRecords.FIRST_COIN;
         context.sequence += 2;

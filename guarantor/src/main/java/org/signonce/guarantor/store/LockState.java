@@ -138,11 +138,7 @@ public final class LockState {
 
     /** Returns the time of the newest record, or 0 if there is none. */
     long getNewestRecordSeconds() {
-        long seconds = 0;
-        for (int index = 0; index < recordCount; index++) {
-            seconds = Math.max(seconds, get(index, TIME));
-        }
-        return seconds;
+        return recordCount == 0 ? 0 : get(findNewestRecord(), TIME);
     }
 
     int getRecordCount() {
@@ -299,6 +295,48 @@ public final class LockState {
     boolean limitOldRecords(long nowSeconds, int protectedCount, RangePredicate isExcess) {
         int candidateCount = countOldRecords(nowSeconds) - protectedCount;
         return candidateCount > 0 && coalesceOldest(candidateCount, IntervalSet.EMPTY, isExcess);
+    }
+
+    /**
+     * Coalesces the records that are older than {@code minAgeSeconds} and that {@code isExcess} accepts, and returns whether
+     * there were any. The newest record stays while it is recent, because it keeps a closure from deleting the votes for
+     * another lock with the same key: see {@link LockSegment#hasRecentRecord}.
+     */
+    boolean coalesceExcessRecords(long nowSeconds, long minAgeSeconds, RangePredicate isExcess) {
+        BitSet candidateIndexes = new BitSet();
+        for (int index = 0; index < recordCount; index++) {
+            if (get(index, TIME) < nowSeconds - minAgeSeconds) {
+                candidateIndexes.set(index);
+            }
+        }
+        if (getNewestRecordSeconds() >= nowSeconds - EXACT_RETENTION_SECONDS) {
+            candidateIndexes.clear(findNewestRecord());
+        }
+        return !candidateIndexes.isEmpty() && coalesceRecords(candidateIndexes, IntervalSet.EMPTY, isExcess);
+    }
+
+    /** Returns the intervals and the newest record. Their union with an earlier state repeats every coalescing since. */
+    LockState copyIntervalsAndNewestRecord() {
+        LockState copy = new LockState();
+        copy.intervals = intervals;
+        if (recordCount > 0) {
+            int index = findNewestRecord();
+            copy.insertRecord(
+                    0, get(index, START), get(index, END), getSpendId(index), get(index, TIME), get(index, STATUS));
+        }
+        copy.updateCoveredAmount();
+        return copy;
+    }
+
+    /** Returns the highest index with the newest time, or 0 if there is no record. */
+    private int findNewestRecord() {
+        int newestIndex = 0;
+        for (int index = 1; index < recordCount; index++) {
+            if (get(index, TIME) >= get(newestIndex, TIME)) {
+                newestIndex = index;
+            }
+        }
+        return newestIndex;
     }
 
     /** Applies the limits on records and intervals, and returns whether the state changed. */

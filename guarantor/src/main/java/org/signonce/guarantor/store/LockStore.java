@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import org.signonce.guarantor.config.GuarantorConfig;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardId;
 import org.signonce.protocol.KeyRange;
@@ -13,6 +14,7 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.MissingDataException;
 import org.signonce.runtime.storage.RecordLog;
@@ -29,10 +31,13 @@ public final class LockStore {
     private static final Duration MAX_DEFERRAL = Duration.ofMillis(20);
 
     private static final long MAX_BACKGROUND_PENDING_BYTES = 256 << 10;
+    private static final int COALESCING_PAGE_BYTES = 64 << 10;
 
     private final Environment environment;
     private final RecordLog log;
     private final RecordTable table;
+    private final TableBudget budget;
+    private final Counter forcedCounter;
     private final List<InstallRecord> installRecords = new ArrayList<>();
     private final ByteWriter writer = new ByteWriter();
     /** The calls of {@link #log} that background work has made since the last other call, in their order. */
@@ -42,12 +47,19 @@ public final class LockStore {
     private long deferredBytes;
     private long floorMillis;
     private long checkpointStartPosition;
+    private long replayedTimeSeconds;
 
     /** Creates a store that has not replayed {@code log} yet. */
-    LockStore(Environment environment, NetworkId networkId, RecordLog log) {
+    LockStore(Environment environment, NetworkId networkId, RecordLog log, long maxTableBytes) {
         this.environment = environment;
         this.log = log;
         this.table = new RecordTable(networkId, environment.getRandom().nextLong());
+        this.budget = new TableBudget(table, maxTableBytes);
+        this.forcedCounter = environment
+                .getMetrics()
+                .getCounter(
+                        "signonce_guarantor_forced_coalescings_total",
+                        "Locks whose records were coalesced without waiting for their settlement.");
     }
 
     /** Creates an empty store. It holds no install record, so no configuration relies on it. */
@@ -62,7 +74,12 @@ public final class LockStore {
      * @throws CorruptDataException if any part of the log is damaged or missing
      */
     public static LockStore open(Environment environment, NetworkId networkId) {
-        LockStore store = new LockStore(environment, networkId, openLog(environment));
+        return open(environment, networkId, GuarantorConfig.DEFAULTS.maxTableBytes());
+    }
+
+    /** Like {@link #open(Environment, NetworkId)}, with another limit on the table than the default. */
+    public static LockStore open(Environment environment, NetworkId networkId, long maxTableBytes) {
+        LockStore store = new LockStore(environment, networkId, openLog(environment), maxTableBytes);
         store.replayLog();
         return store;
     }
@@ -78,7 +95,12 @@ public final class LockStore {
 
     /** Applies {@code entry}, but adds no record to a lock that {@code isSelected} rejects. */
     void replayEntry(RecordLog.Entry entry, Predicate<LockKey> isSelected) {
-        apply(new ByteReader(table.getNetworkId(), entry.payload()).readFully(LogEntry::readTagged), isSelected);
+        LogEntry decoded = new ByteReader(table.getNetworkId(), entry.payload()).readFully(LogEntry::readTagged);
+        apply(decoded, isSelected);
+        if (decoded instanceof LogEntry.Spends spends) {
+            replayedTimeSeconds = spends.timeSeconds();
+        }
+        budget.enforceLimitInReplay(replayedTimeSeconds);
     }
 
     /** Equals {@link #replayEntry} with no lock selected, and is several times faster. */
@@ -145,10 +167,42 @@ public final class LockStore {
     /** Appends an entry whose effect the store already has. */
     public void append(LogEntry entry) {
         getLog().append(encodeEntry(entry));
+        enforceTableLimit();
     }
 
     /** Like {@link #append}, but starts no fsync of its own while votes are being committed. */
     public void appendInBackground(LogEntry entry) {
+        deferEntry(entry);
+        enforceTableLimit();
+    }
+
+    /** Returns whether the table has room for a vote for {@code spend}, which conflicts with no record. */
+    public boolean admitSpend(SpendRecord spend) {
+        if (budget.admitSpend(spend)) {
+            return true;
+        }
+        enforceTableLimit();
+        return budget.admitSpend(spend);
+    }
+
+    /** Logs that records of {@code locks}, which are in the table, have been coalesced without a settlement. */
+    public void appendForcedCoalescings(List<LockKey> locks) {
+        for (int index = 0; index < locks.size(); ) {
+            ByteWriter content = new ByteWriter();
+            int lockCount = 0;
+            for (; index < locks.size() && content.size() < COALESCING_PAGE_BYTES; lockCount++) {
+                table.writeIntervals(locks.get(index++), content);
+            }
+            deferEntry(new LogEntry.Locks(floorMillis, lockCount, content.toByteArray()));
+            forcedCounter.add(lockCount);
+        }
+    }
+
+    private void enforceTableLimit() {
+        appendForcedCoalescings(budget.enforceLimit(getTimeSeconds(environment)));
+    }
+
+    private void deferEntry(LogEntry entry) {
         byte[] payload = encodeEntry(entry);
         deferredBytes += payload.length;
         deferCall(() -> log.append(payload));

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -401,10 +402,29 @@ public final class RecordTable {
 
     /** Returns the bytes of the encoded and the decoded locks, without the free blocks of the pool. */
     public long getLiveBytes() {
-        return sortedSegments.values().stream()
-                        .mapToLong(LockSegment::getLiveBytes)
-                        .sum()
-                + closedLocks.getLiveBytes();
+        return context.liveBytes + closedLocks.getLiveBytes();
+    }
+
+    /** Like {@link #getLiveBytes}, with the slots of removed locks, whose memory no record can use. */
+    long getOccupiedBytes() {
+        return getLiveBytes() + context.freeSlotBytes;
+    }
+
+    /** Returns the sum of all increases of the locks' bytes. */
+    long getAddedBytes() {
+        return context.addedBytes;
+    }
+
+    /** Writes a present lock as a part of a page, with only what {@link LockState#copyIntervalsAndNewestRecord} returns. */
+    void writeIntervals(LockKey key, ByteWriter output) {
+        getOrCreateSegment(key).writeIntervals(getSlots(key).findSlot(key), output);
+    }
+
+    /** Returns the first segment whose ID is at least {@code minSegmentId}, or null. */
+    @Nullable
+    LockSegment findSegmentFrom(long minSegmentId) {
+        Map.Entry<Long, LockSegment> entry = sortedSegments.ceilingEntry(minSegmentId);
+        return entry == null ? null : entry.getValue();
     }
 
     /** Returns roughly the size of all pages. */
@@ -524,7 +544,7 @@ public final class RecordTable {
     }
 
     private void removeSegment(LockSegment segment) {
-        segment.getSlots().freeBlocks();
+        segment.freeBlocks();
         segmentsById.remove(getSegmentId(segment));
         sortedSegments.remove(getSegmentId(segment));
     }
@@ -549,7 +569,7 @@ public final class RecordTable {
         return segment;
     }
 
-    private static long getSegmentId(LockSegment segment) {
+    static long getSegmentId(LockSegment segment) {
         return segment.getKeys().start() >>> SEGMENT_KEY_BITS;
     }
 }

@@ -86,6 +86,11 @@ final class SlotArray {
         return (long) getSize() * STRIDE * Long.BYTES + (long) index.length * Integer.BYTES + liveBytes;
     }
 
+    /** Returns the bytes of the slots of removed locks, which only new locks of this array can use. */
+    long getFreeSlotBytes() {
+        return (long) freeSlots.size() * STRIDE * Long.BYTES;
+    }
+
     int findSlot(LockKey key) {
         int hash = hash(key.idHigh(), key.idLow());
         for (int position = findCandidatePosition(hash, getHomePosition(hash));

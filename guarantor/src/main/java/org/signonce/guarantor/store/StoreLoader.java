@@ -27,6 +27,7 @@ public final class StoreLoader {
     private final String nodeId;
     private final RecordLog log;
     private final int stepBytes;
+    private final long maxTableBytes;
     private final Consumer<LockStore> onLoaded;
 
     private LockStore store;
@@ -36,14 +37,20 @@ public final class StoreLoader {
     private boolean isStopped;
 
     public StoreLoader(
-            Environment environment, NetworkId networkId, String nodeId, int stepBytes, Consumer<LockStore> onLoaded) {
+            Environment environment,
+            NetworkId networkId,
+            String nodeId,
+            int stepBytes,
+            long maxTableBytes,
+            Consumer<LockStore> onLoaded) {
         this.environment = environment;
         this.networkId = networkId;
         this.nodeId = nodeId;
         this.stepBytes = stepBytes;
+        this.maxTableBytes = maxTableBytes;
         this.onLoaded = onLoaded;
         this.log = LockStore.openLog(environment);
-        this.store = new LockStore(environment, networkId, log);
+        this.store = new LockStore(environment, networkId, log, maxTableBytes);
     }
 
     /** Replays a log of at most {@code maxBlockingBytes} within this call. Throws as {@link LockStore#open} does, or halts. */
@@ -80,7 +87,7 @@ public final class StoreLoader {
     }
 
     private void restartReplay() {
-        store = new LockStore(environment, networkId, log);
+        store = new LockStore(environment, networkId, log, maxTableBytes);
         readEntries(store, log.getStartPosition());
     }
 

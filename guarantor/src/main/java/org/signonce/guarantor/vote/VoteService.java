@@ -286,6 +286,9 @@ public final class VoteService {
                     && (admission.isAnyLockClosed(pending.lockNumbers()[index]) || isRestricted(pending, index))) {
                 pending.refuse(index, RefusalCode.CONFLICT);
             }
+            if (pending.refusals()[index] == null && !store.admitSpend(spend)) {
+                pending.refuse(index, RefusalCode.OVERLOADED);
+            }
             if (pending.isReversed()) {
                 recordReversal(spend, pending.lockNumbers()[index], pending.refusals()[index], spends, refusingRecords);
             } else if (pending.refusals()[index] == null) {

@@ -41,16 +41,25 @@ public final class GuarantorScenario {
 
     /** Prepares a run whose node processes get their environments through {@code nodeDecorator}. */
     public GuarantorScenario(long seed, UnaryOperator<Environment> nodeDecorator) {
+        this(seed, nodeDecorator, Math.floorMod(seed / 18, 2) == 0 ? Map.of("standby_min_lock_count", 1) : Map.of());
+    }
+
+    private GuarantorScenario(long seed, UnaryOperator<Environment> nodeDecorator, Map<String, ?> settings) {
         operator = new SimulatedOperator(
                 seed,
                 4 + Math.floorMod(seed, 3),
                 1 + Math.floorMod(seed, 2),
                 CONTROLLER_CONFIG,
                 nodeDecorator,
-                Math.floorMod(seed / 18, 2) == 0 ? Map.of("standby_min_lock_count", 1) : Map.of());
+                settings);
         simulation = operator.getSimulation();
         random = simulation.getRandom();
         closesLocks = Math.floorMod(seed / 6, 3) == 1;
+    }
+
+    /** Prepares a run whose tables are so small that the nodes coalesce recent records. */
+    static GuarantorScenario createWithFullTables(long seed, UnaryOperator<Environment> nodeDecorator) {
+        return new GuarantorScenario(seed, nodeDecorator, Map.of("max_table_bytes", 4_096));
     }
 
     /** Runs {@code seed} and returns counts of what happened; throws {@link SimulationFailure} on a violation. */

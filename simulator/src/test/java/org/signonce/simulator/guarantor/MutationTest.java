@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -25,10 +26,13 @@ import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.member.MemberState;
 import org.signonce.guarantor.member.ReplicateRequest;
 import org.signonce.guarantor.member.SettleRequest;
+import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockPage;
 import org.signonce.guarantor.store.LockSettlement;
 import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RangeSummary;
+import org.signonce.guarantor.store.RecordTable;
+import org.signonce.guarantor.store.ScanCursor;
 import org.signonce.guarantor.store.SpendRecord;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.KeyRange;
@@ -45,6 +49,7 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
+import org.signonce.runtime.metrics.Counter;
 import org.signonce.runtime.rpc.Handler;
 import org.signonce.runtime.simulated.SimulationFailure;
 import org.signonce.runtime.storage.RecordLog;
@@ -93,6 +98,14 @@ class MutationTest {
     @Test
     void findsADoubleSignatureWhenAReplaySkipsNeededRecords() {
         assertViolationIsFound(SignOnceMonitor.DOUBLE_SIGNATURE, MutationTest::skipRecordsInReplaySteps);
+    }
+
+    @Test
+    void findsADoubleSignatureWhenAFullTableLogsADeletionInsteadOfIntervals() {
+        assertViolationIsFound(
+                SignOnceMonitor.DOUBLE_SIGNATURE,
+                MutationTest::logCoalescingsAsDeletions,
+                GuarantorScenario::createWithFullTables);
     }
 
     @Test
@@ -224,6 +237,35 @@ class MutationTest {
         return Decorators.override(Environment.class, environment, "getStorage", _ -> storage);
     }
 
+    /** The page that follows a forced coalescing makes a replay forget one of its locks. */
+    private static Environment logCoalescingsAsDeletions(Environment environment) {
+        Counter forcedCounter = environment.getMetrics().getCounter("signonce_guarantor_forced_coalescings_total", "");
+        NetworkId networkId = new NetworkId(Hash.ZERO);
+        Storage storage = Decorators.override(Storage.class, environment.getStorage(), "openLog", names -> {
+            RecordLog log = environment.getStorage().openLog((String) names[0]);
+            long[] loggedCount = {forcedCounter.getValue()};
+            return Decorators.override(RecordLog.class, log, "append", arguments -> {
+                byte[] payload = (byte[]) arguments[0];
+                if (loggedCount[0] < forcedCounter.getValue()
+                        && new ByteReader(networkId, payload).readFully(LogEntry::readTagged)
+                                instanceof LogEntry.Locks page
+                        && page.lockCount() > 0) {
+                    loggedCount[0] += page.lockCount();
+                    RecordTable table = new RecordTable(networkId, 0);
+                    table.addLocks(page);
+                    List<LockKey> locks = new ArrayList<>();
+                    table.listLocks(KeyRange.ALL, ScanCursor.START, 1, locks);
+                    var closure = new LockSettlement.Closed(locks.getFirst(), 0, List.of(Long.MAX_VALUE));
+                    Encodable deletion = writer ->
+                            LogEntry.writeTagged(writer, new LogEntry.Settlements(Long.MAX_VALUE, List.of(closure)));
+                    payload = deletion.encode();
+                }
+                return log.append(payload);
+            });
+        });
+        return Decorators.override(Environment.class, environment, "getStorage", _ -> storage);
+    }
+
     private static RecordLog.Entry removeRecords(RecordLog.Entry entry) {
         LogEntry decoded = new ByteReader(new NetworkId(Hash.ZERO), entry.payload()).readFully(LogEntry::readTagged);
         if (!(decoded instanceof LogEntry.Spends || decoded instanceof LogEntry.Page)) {
@@ -310,17 +352,25 @@ class MutationTest {
     }
 
     private static void assertViolationIsFound(String violation, UnaryOperator<Environment> mutation) {
+        assertViolationIsFound(violation, mutation, GuarantorScenario::new);
+    }
+
+    private static void assertViolationIsFound(
+            String violation,
+            UnaryOperator<Environment> mutation,
+            BiFunction<Long, UnaryOperator<Environment>, GuarantorScenario> scenarioFactory) {
         OptionalLong failingSeed = LongStream.range(0, MAX_SEEDS)
-                .filter(seed -> findsViolation(seed, violation, mutation))
+                .filter(seed -> findsViolation(
+                        () -> scenarioFactory.apply(seed, mutation).run(), violation))
                 .findFirst();
 
         assertThat(failingSeed).isPresent();
         System.out.println("first " + violation + " at seed " + failingSeed.getAsLong());
     }
 
-    private static boolean findsViolation(long seed, String violation, UnaryOperator<Environment> mutation) {
+    private static boolean findsViolation(Runnable run, String violation) {
         try {
-            new GuarantorScenario(seed, mutation).run();
+            run.run();
             return false;
         } catch (SimulationFailure failure) {
             // A mutation may also cost liveness, which is not what this test looks for.

@@ -104,7 +104,11 @@ class StandbyCopyTest extends OperatorFixture {
 
     @Test
     void keepsNoCopyThatExceedsTheTableLimit() {
-        assertVoted(spendEach(createLocks(300), 0));
+        // The members can hold this many locks only once they have coalesced the earlier records.
+        for (int batch = 0; batch < 15; batch++) {
+            simulation.runFor(Duration.ofSeconds(65));
+            assertVoted(spendEach(createLocks(20), 0));
+        }
 
         simulation.runFor(COPY_DURATION);
 

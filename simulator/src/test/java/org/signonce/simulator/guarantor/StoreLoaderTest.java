@@ -139,7 +139,7 @@ class StoreLoaderTest {
                 listeners.add(listener);
             }
         };
-        new StoreLoader(environment, NETWORK_ID, "self", 1 << random.nextInt(6, 13), loadedStores::add)
+        new StoreLoader(environment, NETWORK_ID, "self", 1 << random.nextInt(6, 13), Long.MAX_VALUE, loadedStores::add)
                 .start(mapStore, maxBlockingBytes);
     }
 
