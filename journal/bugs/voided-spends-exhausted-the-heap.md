@@ -24,6 +24,12 @@ The limit decides the outcome of a logged command, so it is a constant, and does
 With eight inputs, the list is full at 78,000 spends. Terminals keep further reversals and repeat them, as they did at the old limit.
 Several acquirers that fail together now share 288 MiB, which with the caches is more than the least heap.
 
+## Measurement
+
+One run on four cores of an overloaded machine, with the tester's 220,000 taps and 384 MiB. The list stayed at 78,305 spends and the heap at about 250 MiB, where the old code ran out of memory.
+The returns were slow: 159,000 taps were not back after 150 s, and the list was still full six minutes after the quorum's return. The primary used a whole core, settled about 130 returns a second and sealed a batch every 2.7 s.
+The cause is unknown. Starved cores and the repetitions of the refused reversals are the suspects.
+
 ## Test
 
 `VoidedSpendsTest` fills the list with large spends, with many merchants and with many acquirers, and requires the old limits under the old rules.
