@@ -5,11 +5,13 @@
 
 **Cause.** `cluster.json` stores `min(3, nodes_per_operator)` for ever, and every later `node.json` gets that value. The leader applies its own, also downward.
 
-**Fix.** The controller takes the larger of its setting and `min(3, nodes that are not draining)`. That needs no change of any file, so operators that have grown already gain their members at the upgrade.
+**Fix.** Once three nodes are up, the controller takes the larger of its setting and `min(3, nodes that are not draining)`. That needs no change of any file, so operators that have grown already gain their members at the upgrade.
 
 **Rejected.** Writing a higher value into new nodes' files leaves the old nodes' value, which applies whenever one of them leads. Keeping the count in the shard map needs a new format, and a command to raise it.
 
-**Cost.** A `replication_factor` below 3 no longer saves anything at an operator with more nodes. With two or three nodes, every node is a member, so a dead one stops the shard until it is drained or replaced.
+The first fix counted every node in the map. A second tester showed that an operator then stopped voting if its added node never ran, or if one of two nodes died.
+
+**Cost.** A `replication_factor` below 3 no longer saves anything at an operator with three or more nodes. One that has grown to two nodes keeps one member, and with it the risk of a restored disk.
 
 **Not done.** A new node still gets the topology's `settings` and `controller`, and not what an administrator has edited on the other nodes.
 

@@ -7,7 +7,7 @@ import org.signonce.protocol.Arguments;
 /**
  * The tuning of an operator's controller. A configuration file overrides keys of {@link #DEFAULTS}.
  *
- * @param replicationFactor members of each shard; a value below 3 applies only while the operator has no more nodes
+ * @param replicationFactor members of each shard; a value below 3 applies only until three nodes are up
  * @param pollIntervalMillis time between two status requests to a node
  * @param failureTimeoutMillis a node that leaves a status request unanswered for this long is replaced in its shards
  * @param copyBytesPerSecond the rate at which a new member copies a shard that still signs

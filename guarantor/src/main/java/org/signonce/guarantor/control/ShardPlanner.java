@@ -55,7 +55,11 @@ final class ShardPlanner {
                 (node.draining() || monitor.isAvoided(node.nodeId()) ? reserve : preferred).add(node.nodeId());
             }
         }
-        long nodeCount = map.nodes().stream().filter(node -> !node.draining()).count();
+        // A node that has never run must not raise the count, or no failover would find enough members.
+        boolean hasGrown = preferred.size() >= SAFE_MEMBER_COUNT
+                || shards.stream().anyMatch(shard -> shard.nodeIds().size() > config.replicationFactor());
+        long nodeCount =
+                hasGrown ? map.nodes().stream().filter(node -> !node.draining()).count() : 0;
         int memberCount = Math.max(config.replicationFactor(), (int) Math.min(SAFE_MEMBER_COUNT, nodeCount));
         placement = new Placement(shards, preferred, reserve, memberCount);
     }
