@@ -32,7 +32,7 @@ export class SigningKey implements Signer {
     return formatHex(this.#key.sign(parseHex(message)));
   }
 
-  /** Returns the hash from which the Java SDK, up to release 0.5.0, took the nonce of a request. */
+  /** Returns the hash from which the Java SDK takes the nonce of a request. */
   hashJavaRequest(networkId: Hex, requestKey: string): Hex {
     return computeHash(networkId, "wallet/request", this.#seed, encode(string, requestKey));
   }

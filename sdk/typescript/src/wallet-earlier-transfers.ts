@@ -99,7 +99,7 @@ export class EarlierTransfers {
     }
   }
 
-  /** A transfer with this nonce is the record of its own request, in both SDKs. The signature keeps others from guessing `requestKey`. */
+  /** A transfer with this nonce is the record of its own request. The signature keeps others from guessing `requestKey`. */
   async deriveNonce(requestKey: string): Promise<Hex> {
     const { network, signer } = this.context;
     const signature = await signer.sign(
@@ -109,8 +109,8 @@ export class EarlierTransfers {
   }
 
   /**
-   * Returns the nonces under which the Java SDK has stored the request: as a transfer or funding up to release 0.5.0, and as a payout
-   * list. They need the key's seed, which a browser and an external signer do not reveal.
+   * Returns the nonces under which the Java SDK has stored the request: as a transfer or funding, and as a payout list.
+   * They need the key's seed, which a browser and an external signer do not reveal.
    */
   deriveJavaNonces(requestKey: string): { requestNonce?: Hex; payoutNonces: Hex[] } {
     const { network, signer } = this.context;

@@ -153,7 +153,7 @@ export class TransferSender {
     await Promise.all(transfers.map(([key, { payment }]) => this.#submitTransfer(key, payment, true)));
   }
 
-  /** The Java SDK of release 0.5.0 may have registered the request under its own nonce. A transfer must then compete for that one. */
+  /** The Java SDK may have registered the request under its own nonce. A transfer must then compete for that one. */
   async #findRegisteredJavaNonce(requestKey: string): Promise<Hex | undefined> {
     const { ledger, owner } = this.context;
     const nonce = this.earlier.deriveJavaNonces(requestKey).requestNonce;

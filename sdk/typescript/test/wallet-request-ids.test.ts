@@ -136,7 +136,7 @@ test("a restored wallet pays nothing until it has read the paid invoices, also a
 });
 
 for (const name of ["send", "fund"]) {
-  test(`${name} finds its request under the nonce of an earlier Java SDK`, async (context) => {
+  test(`${name} finds its request under the nonce of the Java SDK`, async (context) => {
     const { wallet, transport, restoreWallet, countEffects } = await createNetwork(context);
     const runCall = CALLS[name] as Call;
     const earlierSdk = context.mock.method(
@@ -161,7 +161,7 @@ test("the nonces of a request match the vectors of the Java SDK", async () => {
   const earlier = new EarlierTransfers(context as unknown as WalletContext, {} as PaidInvoices);
   const emptyState = { requests: { entries: new Map() } } as WalletState;
   assert.ok(vectors.cases.length > 0);
-  for (const { request_id: requestId, nonce, earlier_java_nonce: javaNonce } of vectors.cases) {
+  for (const { request_id: requestId, nonce, java_nonce: javaNonce } of vectors.cases) {
     const requestKey = createRequestKey(emptyState, requestId);
     assert.equal(await earlier.deriveNonce(requestKey), nonce);
     assert.equal(earlier.deriveJavaNonces(requestKey).requestNonce, javaNonce);

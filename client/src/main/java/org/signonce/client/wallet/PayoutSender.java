@@ -23,7 +23,7 @@ record PayoutSender(TransferService transfers, RequestIndex requests, List<Payou
 
     CompletableFuture<List<Payout.Result>> sendAll() {
         Arguments.requireInRange("payout count", payouts.size(), 0, MAX_PAYOUTS);
-        PaymentId listId = requests.signer().getRequestNonces().deriveSeedPaymentId(requestKey);
+        PaymentId listId = requests.signer().getRequestNonces().derivePaymentId(requestKey);
         CompletableFuture<Boolean> isRepeated =
                 requests.store().history.findPayoutDigest(listId).isPresent()
                         ? CompletableFuture.completedFuture(true)

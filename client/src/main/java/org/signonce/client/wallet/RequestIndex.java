@@ -47,16 +47,16 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
     }
 
     Optional<CompletableFuture<Spend>> findSignedSpend(String requestKey) {
-        return findSignedSpend(signer.getRequestNonces().deriveSeedPaymentId(requestKey))
-                .or(() -> findSignedSpend(signer.getRequestNonces().derivePaymentId(requestKey)));
+        return findSignedSpend(signer.getRequestNonces().derivePaymentId(requestKey))
+                .or(() -> findSignedSpend(signer.getRequestNonces().deriveTypeScriptPaymentId(requestKey)));
     }
 
     /** A funding with this nonce is the record of its own request. */
     long selectOperationNonce(String requestKey) {
-        long earlierNonce =
-                signer.getRequestNonces().deriveSeedPaymentId(requestKey).nonceHigh();
-        return store.history.findFunding(earlierNonce).isPresent()
-                ? earlierNonce
+        long otherNonce =
+                signer.getRequestNonces().deriveTypeScriptPaymentId(requestKey).nonceHigh();
+        return store.history.findFunding(otherNonce).isPresent()
+                ? otherNonce
                 : signer.getRequestNonces().derivePaymentId(requestKey).nonceHigh();
     }
 
@@ -92,7 +92,7 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
     private boolean containsKey(String requestKey) {
         return store.state.requests.findRequest(requestKey) != null
                 || store.history
-                        .findPayoutDigest(signer.getRequestNonces().deriveSeedPaymentId(requestKey))
+                        .findPayoutDigest(signer.getRequestNonces().derivePaymentId(requestKey))
                         .isPresent()
                 || store.history.findFunding(selectOperationNonce(requestKey)).isPresent()
                 || findSpend(requestKey).isPresent()

@@ -14,24 +14,21 @@ record RequestNonces(NetworkId networkId, SigningKey key) {
     private static final Domain REQUEST_KEY_DOMAIN = new Domain("wallet/request-key");
     private static final Domain REQUEST_NONCE_DOMAIN = new Domain("wallet/request-nonce");
 
-    /**
-     * A transfer with this ID is the record of its own request, in both SDKs. The signature keeps others from guessing {@code requestKey}. A key
-     * that the TypeScript SDK lacks, such as a payout's, has its {@link #deriveSeedPaymentId}.
-     */
+    /** A transfer with this ID is the record of its own request. The secret key keeps others from guessing {@code requestKey}. */
     PaymentId derivePaymentId(String requestKey) {
-        String sharedKey = RequestTable.findSharedKey(requestKey);
-        if (sharedKey == null) {
-            return deriveSeedPaymentId(requestKey);
-        }
-        Signature signature = key.sign(networkId.hash(REQUEST_KEY_DOMAIN, new ByteWriter().writeString(sharedKey)));
-        Hash nonce = networkId.hash(REQUEST_NONCE_DOMAIN, new ByteWriter().write(signature));
+        Hash nonce = networkId.hash(
+                REQUEST_DOMAIN, new ByteWriter().writeRaw(key.exportSeed()).writeString(requestKey));
         return new PaymentId(0, nonce.word0(), nonce.word1());
     }
 
-    /** Releases up to 0.5.0 derived every ID like this, which a key that only signs cannot do. */
-    PaymentId deriveSeedPaymentId(String requestKey) {
-        Hash nonce = networkId.hash(
-                REQUEST_DOMAIN, new ByteWriter().writeRaw(key.exportSeed()).writeString(requestKey));
+    /** Returns the ID that the TypeScript SDK gives the request. A key that it lacks, such as a payout's, has its {@link #derivePaymentId}. */
+    PaymentId deriveTypeScriptPaymentId(String requestKey) {
+        String sharedKey = RequestTable.findSharedKey(requestKey);
+        if (sharedKey == null) {
+            return derivePaymentId(requestKey);
+        }
+        Signature signature = key.sign(networkId.hash(REQUEST_KEY_DOMAIN, new ByteWriter().writeString(sharedKey)));
+        Hash nonce = networkId.hash(REQUEST_NONCE_DOMAIN, new ByteWriter().write(signature));
         return new PaymentId(0, nonce.word0(), nonce.word1());
     }
 }

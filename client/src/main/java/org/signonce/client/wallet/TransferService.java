@@ -72,14 +72,14 @@ final class TransferService {
                         .toList()));
     }
 
-    /** A store of release 0.5.0 may have registered the request under its earlier ID. A transfer must then compete for that one. */
+    /** A TypeScript wallet may have registered the request under its own ID. A transfer must then compete for that one. */
     CompletableFuture<PaymentId> selectPaymentId(String requestKey) {
-        PaymentId earlierId = signer.getRequestNonces().deriveSeedPaymentId(requestKey);
+        PaymentId otherId = signer.getRequestNonces().deriveTypeScriptPaymentId(requestKey);
         return requests.findSpend(requestKey).isPresent()
                 ? CompletableFuture.completedFuture(signer.getRequestNonces().derivePaymentId(requestKey))
-                : registry.isRegistered(earlierId)
+                : registry.isRegistered(otherId)
                         .thenApply(isRegistered -> isRegistered
-                                ? earlierId
+                                ? otherId
                                 : signer.getRequestNonces().derivePaymentId(requestKey));
     }
 

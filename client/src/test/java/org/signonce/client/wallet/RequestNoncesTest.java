@@ -22,10 +22,10 @@ class RequestNoncesTest {
 
         assertThat(vectors.get("cases")).isNotEmpty().allSatisfy(vector -> {
             String requestKey = RequestTable.createKey(vector.get("request_id").asText(), _ -> false);
-            assertThat(formatNonce(nonces.derivePaymentId(requestKey)))
+            assertThat(formatNonce(nonces.deriveTypeScriptPaymentId(requestKey)))
                     .isEqualTo(vector.get("nonce").asText());
-            assertThat(formatNonce(nonces.deriveSeedPaymentId(requestKey)))
-                    .isEqualTo(vector.get("earlier_java_nonce").asText());
+            assertThat(formatNonce(nonces.derivePaymentId(requestKey)))
+                    .isEqualTo(vector.get("java_nonce").asText());
         });
     }
 

@@ -25,7 +25,7 @@ import org.signonce.simulator.guarantor.SimulatedOperator;
 class ShardPlannerTest {
     /** An operator that was generated with one node has a {@code replication_factor} of 1 in every later node's configuration. */
     @ParameterizedTest
-    @CsvSource({"1, 1, 1", "2, 1, 2", "4, 1, 3", "4, 3, 3", "8, 3, 3"})
+    @CsvSource({"1, 1, 1", "2, 1, 1", "3, 1, 3", "4, 1, 3", "4, 3, 3", "8, 3, 3"})
     void grownOperatorGetsAndKeepsThreeMembers(int nodeCount, int memberCount, int expectedCount) {
         var config = Json.applyOverrides(
                 "test",

@@ -39,6 +39,7 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.LockLimit;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.crypto.Domain;
@@ -124,23 +125,16 @@ class RequestIdTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void transferUnderThePaymentIdOfAnEarlierReleaseIsNotRepeated(boolean isPaid) {
-        Payment coins = original.signUnusedPayment(AMOUNT);
-        Lock lock = coins.locks().getFirst().lock();
-        var spend = new Spend(
-                shop.testbed.networkId,
-                lock.owner(),
-                lock.committeeId(),
-                List.of(new Input(coins.spend().inputs().getFirst().lockId(), 500, AMOUNT)),
-                new Payee.NewLock(new LockTerms(recipient, lock.committeeId(), lock.fallbackTimeMillis())),
-                deriveEarlierPaymentId());
+    void transferUnderThePaymentIdOfTheOtherSdkIsNotRepeated(boolean isPaid) {
+        Payment other = signTypeScriptTransfer();
+        Spend spend = other.spend();
         if (isPaid) {
-            PaymentOutcome outcome = shop.simulation.await(callback -> shop.terminal.submitTransfer(
-                    new Payment(spend.sign(original.key), coins.locks()), TIMEOUT, callback));
+            PaymentOutcome outcome =
+                    shop.simulation.await(callback -> shop.terminal.submitTransfer(other, TIMEOUT, callback));
             assertThat(outcome.isAccepted()).isTrue();
         } else {
             shop.ledger.submitOperation(
-                    new Operation.RegisterTransfer(spend, coins.locks().getFirst()), original.key);
+                    new Operation.RegisterTransfer(spend, other.locks().getFirst()), original.key);
         }
         shop.runBatches(3);
         Shop.Device restored = shop.restoreWallet(original.key, Shop.MANUAL);
@@ -152,7 +146,7 @@ class RequestIdTest {
     }
 
     @Test
-    void fundingUnderTheNonceOfAnEarlierReleaseIsNotRepeated() {
+    void fundingUnderTheNonceOfTheOtherSdkIsNotRepeated() {
         PublicKey owner = original.key.getPublicKey();
         shop.ledger.issueFunds(owner, 1_000);
         var terms = new LockTerms(
@@ -160,7 +154,7 @@ class RequestIdTest {
         SignedOperation funding = SignedOperation.sign(
                 shop.testbed.networkId,
                 new Operation.FundLocks(LockLimit.NONE.splitAmount(terms, AMOUNT)),
-                deriveEarlierPaymentId().nonceHigh(),
+                deriveTypeScriptPaymentId().nonceHigh(),
                 original.key);
         var client =
                 new LedgerClient(shop.simulation.addClientMachine("earlier").boot(), shop.testbed.directory, TIMEOUT);
@@ -190,10 +184,57 @@ class RequestIdTest {
                 () -> assertThat(second).isEqualTo(first));
     }
 
-    private PaymentId deriveEarlierPaymentId() {
+    /** Copies and pending transfers of release 0.5.0 compete for a request only under this ID. */
+    @Test
+    void transferHasThePaymentIdOfEarlierReleases() {
         Hash nonce = shop.testbed.networkId.hash(
                 new Domain("wallet/request"),
                 new ByteWriter().writeRaw(original.key.exportSeed()).writeString("requestId=" + REQUEST_ID));
+
+        Transfer transfer = shop.await(original.wallet.send(recipient, AMOUNT, REQUEST_ID));
+
+        assertThat(transfer.spend().paymentId()).isEqualTo(new PaymentId(0, nonce.word0(), nonce.word1()));
+    }
+
+    @Test
+    void transferThatTheOtherSdkHasSignedAndNotRegisteredIsNotRepeated() {
+        Payment other = signTypeScriptTransfer();
+        requireAccepted(
+                shop.await(shop.restoreWallet(original.key, Shop.MANUAL).wallet.send(recipient, AMOUNT, REQUEST_ID)));
+        var client =
+                new LedgerClient(shop.simulation.addClientMachine("other").boot(), shop.testbed.directory, TIMEOUT);
+        SignedOperation registration = SignedOperation.sign(
+                shop.testbed.networkId,
+                new Operation.RegisterTransfer(other.spend(), other.locks().getFirst()),
+                0,
+                original.key);
+
+        Decision decision =
+                shop.await(Futures.<Decision>call(callback -> client.submitOperation(registration, callback)));
+
+        expectFailure(
+                "a Java and a TypeScript copy of a wallet each pay one request ID",
+                () -> assertThat(decision.outcome()).isNotEqualTo(Outcome.APPLIED));
+    }
+
+    private Payment signTypeScriptTransfer() {
+        Payment coins = original.signUnusedPayment(AMOUNT);
+        Lock lock = coins.locks().getFirst().lock();
+        var spend = new Spend(
+                shop.testbed.networkId,
+                lock.owner(),
+                lock.committeeId(),
+                List.of(new Input(coins.spend().inputs().getFirst().lockId(), 500, AMOUNT)),
+                new Payee.NewLock(new LockTerms(recipient, lock.committeeId(), lock.fallbackTimeMillis())),
+                deriveTypeScriptPaymentId());
+        return new Payment(spend.sign(original.key), coins.locks());
+    }
+
+    private PaymentId deriveTypeScriptPaymentId() {
+        Hash keyHash = shop.testbed.networkId.hash(
+                new Domain("wallet/request-key"), new ByteWriter().writeString("requestId=" + REQUEST_ID));
+        Hash nonce = shop.testbed.networkId.hash(
+                new Domain("wallet/request-nonce"), new ByteWriter().write(original.key.sign(keyHash)));
         return new PaymentId(0, nonce.word0(), nonce.word1());
     }
 
