@@ -14,6 +14,9 @@ An independent tester (a model) found these on real processes.
 A refresh that leaves out a partition applies the rest, and then fails if the wallet has money there, so that no caller takes that balance for current. A sweep never reports an empty wallet after such a refresh.
 TypeScript's first reading leaves out nothing, because it alone tells a restored lock from a received one.
 
+A second tester (a model) found that the first version took a left-out partition for a lack of money: `wallet restore` reported a balance of 0, and `redeem` answered `insufficient_funds` in both SDKs. Both are now `UNAVAILABLE`.
+A lock that a wallet has never seen is still missing from its balance until that partition answers.
+
 **Not changed.** A restored wallet sends no transfer while one of its locks has no known offset. That lock may have paid the same request ID without a registration, and paying twice is worse than waiting.
 
 **Cost.** With several genesis committees, each refresh starts with one more round trip. With several open committees, locking a return takes one round trip to the guarantors.

@@ -70,7 +70,13 @@ async function gatherFunds(transfers: TransferSender, amount: bigint): Promise<b
     if (account >= amount) return true;
     const usableAmount = account + spendable + pending;
     const returningAmount = sumReturningAmount(context);
-    if (usableAmount + returningAmount < amount) return false;
+    if (usableAmount + returningAmount < amount) {
+      if (!context.hasSkippedPartition) return false;
+      throw new CallError(
+        "UNAVAILABLE",
+        "nothing is redeemed yet, because a ledger partition that may hold funds does not answer; repeat it with the same reference",
+      );
+    }
     if (deadline.remainingMillis === 0) {
       throw new CallError(
         "UNAVAILABLE",

@@ -88,6 +88,17 @@ for (const [genesisCommitteeCount, holdsLockThere] of [
   });
 }
 
+test("a redemption reports no shortage while the partition of an unseen lock is down", async (context) => {
+  const { wallet, transport } = await createPartitionedWallet(context, 2);
+  context.mock.method(wallet.ledger, "getRedemption", async () => undefined);
+  await wallet.synchronize();
+  await assert.rejects(wallet.redeem("rent", 500n), { code: "insufficient_funds" });
+  transport.statuses.push(createLockStatus(wallet.publicKey, 1_000n));
+  transport.stoppedPort = FIRST_PARTITION_PORT;
+
+  await assert.rejects(wallet.redeem("rent", 500n), { code: "UNAVAILABLE" });
+});
+
 test("new locks go to no committee that their deciding partition does not know yet", async (context) => {
   const { wallet, transport } = await createPartitionedWallet(context, 1);
   transport.hasNewCommittee = true;

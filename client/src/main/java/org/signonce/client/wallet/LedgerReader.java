@@ -77,8 +77,17 @@ final class LedgerReader {
         return !skippedIds.isEmpty();
     }
 
-    /** After a refresh, the other partitions' money can pay. But the balance is not current if a skipped one holds some too. */
+    /**
+     * After a refresh, the other partitions' money can pay. But the balance is not current if a skipped one holds some too, as any may
+     * for a restored wallet that has never read them all.
+     */
     void requireOwnPartitions() {
+        if (state.lacksPaidInvoices() && hasSkippedPartition()) {
+            throw new CallFailedException(
+                    ErrorCode.UNAVAILABLE,
+                    "a restored wallet may have locks in committeeIds=%s, whose ledger partition does not answer"
+                            .formatted(skippedIds));
+        }
         Stream.of(
                         state.locks.values().stream().map(held -> held.lock.committeeId()),
                         state.openSpends.values().stream().map(open -> open.spend.committeeId()),

@@ -84,6 +84,11 @@ final class Redeemer {
             long usableAmount = balance.account() + balance.spendable() + balance.pending();
             long returningAmount = sumReturningAmount();
             if (usableAmount + returningAmount < amount) {
+                if (refresher.hasSkippedPartition()) {
+                    throw new CallFailedException(
+                            ErrorCode.UNAVAILABLE,
+                            "nothing is redeemed yet, because a ledger partition that may hold funds does not answer; repeat it with the same reference");
+                }
                 // Another store of the key may have redeemed this reference since the first query.
                 return fetchRedemption(redemption).thenAccept(earlier -> {
                     if (earlier.isEmpty()) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.Vote;
 import org.signonce.protocol.access.AccessMethods;
 import org.signonce.protocol.access.OperatorAnnouncement;
+import org.signonce.protocol.api.ledger.BankReference;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OperatorRecord;
@@ -236,6 +238,35 @@ class WalletCommitteeTest {
                         .spend()
                         .committeeId())
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsNoShortageWhileThePartitionOfAnUnseenLockIsDown(boolean isRestored) {
+        LedgerRouting routing = new LedgerRouting(shop.testbed.directory);
+        SigningKey key = Stream.generate(() -> SigningKey.generate(shop.testbed.random))
+                .filter(candidate -> routing.getAccountPartition(candidate.getPublicKey()) == 0)
+                .findFirst()
+                .orElseThrow();
+        Shop.Device device = shop.restoreWallet(key, Shop.MANUAL);
+        if (!isRestored) {
+            shop.await(device.wallet.refresh());
+        }
+        Shop.Device sender =
+                shop.createWallet(Shop.MANUAL.withPreferredCommitteeId(1)).fundLocks(1_000);
+        shop.await(sender.wallet.send(key.getPublicKey(), 1_000, "gift"));
+        shop.runBatches(3);
+        shop.simulation
+                .getNetwork()
+                .isolate(
+                        List.of(shop.testbed.directory.ledgerPartitions().get(1).primary()));
+
+        CompletableFuture<?> call =
+                isRestored ? device.wallet.refresh() : device.wallet.redeem(new BankReference("rent"), 500);
+
+        assertThatThrownBy(() -> shop.await(call))
+                .isInstanceOf(CallFailedException.class)
+                .hasMessageContaining("partition");
     }
 
     private void retireCommittee(int committeeId) {
