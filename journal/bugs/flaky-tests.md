@@ -52,3 +52,8 @@ With seeds 1 to 24, the surviving sites' success in the first 3 s was 0.9881 to 
 
 A trace of seed 18 shows 39 of its 41 early failures in the first 600 ms. Most of the late taps are in the starved gateway's lane. That gateway has half of its CPU time, takes the lost site's taps, and is the only outbox peer of the lane's third gateway,
 so a hedge to the third gateway waits for it too. Only the backup lanes help, and they take over once the weights have fallen. The test's limits and seed are unchanged.
+
+## A background slice before a queued task
+
+`ProductionEnvironmentTest.shouldRunQueuedTasksBeforeTheNextBackgroundSlice` failed once on a machine with a load of 250. The test was wrong: a slice that has waited for 1 ms runs first by design, so it required that its thread
+never stalls. It now requires the order in each of ten trials that took less than 1 ms.

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,18 +58,27 @@ class ProductionEnvironmentTest {
         }
     }
 
+    /** A slice that has waited for 1 ms no longer yields, so only a trial that was shorter shows the order. */
     @Test
     void shouldRunQueuedTasksBeforeTheNextBackgroundSlice() {
         try (ProductionEnvironment environment = createBuilder().build()) {
-            List<String> events = new ArrayList<>();
-            environment.<Boolean>await(callback -> {
-                environment.executeInBackground(() -> environment.execute(() -> events.add("task")));
-                environment.executeInBackground(() -> {
-                    events.add("slice");
-                    callback.accept(true);
+            int shortTrialCount = 0;
+            for (int trial = 0; trial < 100_000 && shortTrialCount < 10; trial++) {
+                List<String> events = new CopyOnWriteArrayList<>();
+                long elapsedNanos = environment.<Long>await(callback -> {
+                    long startNanos = environment.getMonotonicNanos();
+                    environment.executeInBackground(() -> environment.execute(() -> events.add("task")));
+                    environment.executeInBackground(() -> {
+                        events.add("slice");
+                        callback.accept(environment.getMonotonicNanos() - startNanos);
+                    });
                 });
-            });
-            assertThat(events).containsExactly("task", "slice");
+                if (elapsedNanos < 1_000_000) {
+                    shortTrialCount++;
+                    assertThat(events).containsExactly("task", "slice");
+                }
+            }
+            assertThat(shortTrialCount).isEqualTo(10);
         }
     }
 
