@@ -9,17 +9,18 @@ merchant could do the same with its API key at an honest acquirer.
 ## Fix, from rules version 6
 
 1. `AccountAuthority` is the one place that decides who acts for an account. A restricted signer reverses, refunds and captures nothing.
-2. Only an acquirer that the issuer has registered debits a restricted account. Another reversal key can still void a spend without a certificate and close a hold, which take nothing from the account.
+2. After a payment's window, only an acquirer that the issuer has registered debits a restricted account. Another reversal key reaches only that payment's reserve.
 3. A frozen balance pays no debt. The reversal is recorded as before, and the unfreeze pays it. Restoring a snapshot no longer runs the payment of debts, which would have preceded the frozen owners.
 
 ## Rejected
 
+- Requiring a registered acquirer inside the window too. That was the first fix, and a second tester showed that a recovered merchant then kept a failed tap for ever.
 - Refusing a late reversal of a frozen merchant: its terminal would repeat it for months, and the ledger promises never to refuse one.
 - Refusing a frozen merchant's refunds at the gateway: a reversal inside the window returns the same money to the same payer, and must stay for failed taps. Both take only that payment's reserve.
 
 ## Cost
 
-A shopper whose tap is reversed after its window waits for the unfreeze. With an unregistered acquirer, so does one whose failed tap has settled, unless the issuer registers that acquirer.
+A shopper whose tap is reversed after its window waits for the unfreeze.
 
 ## Tests
 

@@ -38,8 +38,10 @@ class RestrictedAccountTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void ownReversalKeyOnlyVoidsSpendsOfARestrictedAccount(boolean isFrozen) {
+    void ownReversalKeyReachesOnlyTheReservesOfARestrictedAccount(boolean isFrozen) {
         Spend paid = settlePayment(0);
+        ledger.awaitConfirmed(ledger.getSpendDetails(paid).reservedUntilHeight() + 1);
+        Spend reserved = settlePayment(200);
         if (isFrozen) {
             setFrozen(merchant, true);
         } else {
@@ -55,9 +57,12 @@ class RestrictedAccountTest {
         assertThat(submitAsReversalKey(new Operation.Reverse(
                         ledger.createSpend(lock, 100, 100, merchant).spend())))
                 .isEqualTo(Outcome.VOIDED);
+        assertThat(submitAsReversalKey(new Operation.Refund(reserved, 1))).isEqualTo(Outcome.APPLIED);
+        assertThat(submitAsReversalKey(new Operation.Reverse(reserved))).isEqualTo(Outcome.REFUND_DUE);
+        ledger.awaitConfirmed(ledger.getSealedHeight() + 3);
+        assertThat(ledger.getBalance(lock.ownerKey())).isEqualTo(100);
 
         registerAcquirer();
-        assertThat(submitAsReversalKey(new Operation.Refund(paid, 1))).isEqualTo(Outcome.APPLIED);
         assertThat(submitAsReversalKey(new Operation.Reverse(paid))).isEqualTo(Outcome.REFUND_DUE);
     }
 

@@ -1,6 +1,7 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.Collections;
@@ -14,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.client.guarantor.GuarantorClient;
 import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.client.ledger.LedgerClient;
+import org.signonce.client.wallet.OwnerOrders;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.LockTerms;
 import org.signonce.protocol.PartitionKey;
@@ -33,6 +36,7 @@ import org.signonce.protocol.api.ledger.LockOrder;
 import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.OwnerMethods;
+import org.signonce.protocol.api.ledger.OwnerStatus;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
@@ -65,6 +69,23 @@ class RecallBacklogTest {
         shop.simulation.runFor(DEADLINE);
 
         assertThat(shop.ledger.listLocks(owner)).isEmpty();
+    }
+
+    @Test
+    void statusInTheBatchOfTheOrderCountsTheLocksOfEveryPartition() {
+        shop = Shop.createWithCommittees(1, 3, 5, 2, 1);
+        fundLocks(ownerKey, 0, 1, 100);
+        fundLocks(ownerKey, 1, 1, 100);
+        var client = new LedgerClient(shop.simulation.addClientMachine("owner").boot(), shop.testbed.directory)
+                .setReaderKey(() -> ownerKey);
+        shop.ledger.tryOperation(new Operation.RecoverOwner(owner, authorityKey.getPublicKey()), authorityKey);
+
+        OwnerStatus status = shop.await(new OwnerOrders(client, ownerKey).fetchStatus(owner));
+
+        assertThat(status.restriction().isRecovered()).isTrue();
+        expectFailure(
+                "an owner's status omits other partitions until the order's batch ends",
+                () -> assertThat(status.recalledAmount()).isEqualTo(200));
     }
 
     @Test

@@ -15,11 +15,13 @@ public record AccountAuthority(PartitionData data) {
 
     /**
      * Like {@link #mayActFor}, for an order that takes money from the account. An owner can name any key as its reversal key, so only an
-     * acquirer that the issuer has registered debits a restricted account.
+     * acquirer that the issuer has registered debits a restricted account after a payment's {@code windowEndHeight}. Until then the order
+     * takes only that payment's reserve.
      */
-    public boolean mayDebit(PublicKey signer, PublicKey account) {
+    public boolean mayDebit(PublicKey signer, PublicKey account, long windowEndHeight) {
         return mayActFor(signer, account)
                 && (!data.batch().isVersion6()
+                        || windowEndHeight >= data.batch().getHeight()
                         || !data.restrictions().isRestricted(account)
                         || data.acquirers().isRegistered(signer));
     }

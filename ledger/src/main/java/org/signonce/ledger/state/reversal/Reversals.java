@@ -140,7 +140,9 @@ public final class Reversals {
             certificate = hold.toPaymentDecision();
             paidAmount = hold.capturedAmount();
         }
-        if (certificate != null && isCurrentKey && !authority.mayDebit(signer, payee)) {
+        if (certificate != null
+                && isCurrentKey
+                && !authority.mayDebit(signer, payee, getWindowEndHeight(spend, certificate))) {
             return batch.decide(Outcome.UNAUTHORIZED);
         }
         long refundAmount = paidAmount - annotation.orderedRefundAmount;
@@ -222,7 +224,7 @@ public final class Reversals {
         Spend spend = refund.spend();
         List<LockEntry> inputLocks = new ArrayList<>();
         Outcome refusal =
-                checkRequest(authority.mayDebit(signed.signer(), spend.payee().key()), spend, inputLocks);
+                checkRequest(authority.mayActFor(signed.signer(), spend.payee().key()), spend, inputLocks);
         if (refusal != null) {
             // No owner has signed the spend, so the answer must not reveal a lock's amount.
             return refusal == Outcome.RANGE_OUT_OF_BOUNDS ? Outcome.NOT_SETTLED : refusal;
@@ -243,6 +245,9 @@ public final class Reversals {
         Long earlierAmount = historyIndex.findFirst(HistoryIndex.Kind.REFUND, refundKeys, ByteReader::readVarint);
         if (earlierAmount != null) {
             return earlierAmount == refund.amount() ? Outcome.APPLIED : Outcome.REFUND_ID_REUSED;
+        }
+        if (!authority.mayDebit(signed.signer(), spend.payee().key(), getWindowEndHeight(spend, certificate))) {
+            return Outcome.UNAUTHORIZED;
         }
         List<Hash> attemptKeys = listAttemptKeys(spend, signed.nonce());
         Long attemptedAmount = historyIndex.findFirst(HistoryIndex.Kind.REFUND, attemptKeys, ByteReader::readVarint);
