@@ -221,6 +221,7 @@ and mark the entries that it supersedes.
 - [Gateways' queries for voided spends filled a partition's event loop](bugs/page-of-voided-spends-read-singly.md)
 - [A partition returned only 10,000 failed taps a second](bugs/ceiling-of-returns.md)
 - [The ledger halted or stalled on ordinary hosts](bugs/ledger-on-ordinary-hosts.md)
+- [An outage of the ledger exhausted a guarantor's heap, and again at every start](bugs/ledger-outage-exhausted-guarantor-heap.md)
 - [Two lock IDs with one 128-bit prefix could get a second vote](bugs/lock-id-collisions.md)
 - [Locks beyond a wallet's first 4,096 got no signed proof](bugs/locks-beyond-the-funds-query.md)
 - [A long log exhausted the file descriptors](bugs/log-descriptors.md)
