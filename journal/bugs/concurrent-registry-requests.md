@@ -40,3 +40,10 @@ It found nothing beyond the above and [refused refunds](refused-refund-id-paid-a
 | `limit_reached` for a sixth webhook | It succeeds after a deletion, so it is now marked as retryable |
 
 **Tests.** `HttpRequestIdTest`, and `RegistryDifferentialTest.competingAttemptsAgree` with three mutants.
+
+## Two regressions
+
+A second tester found both on real processes. `RegistryDifferentialTest` has a case for each.
+
+- A request that moved a reference within five minutes of its creation met that creation's reservation, and got 503. A reservation now counts the request's own removal.
+- With the first group down, `max_amount` was no longer enforced. A limit now applies without the home, like a revocation.

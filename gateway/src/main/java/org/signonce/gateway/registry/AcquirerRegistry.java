@@ -186,6 +186,11 @@ public final class AcquirerRegistry {
         return entry == null ? 0 : entry.revision();
     }
 
+    /** Returns whether a merchant has {@code reference} now. */
+    public boolean containsReference(String reference) {
+        return merchantCountsByReference.getOrDefault(reference, 0) > 0;
+    }
+
     /** Returns the first of {@code changes} whose new reference would name two merchants after all of them, or null. */
     public @Nullable Change findReferenceConflict(List<Change> changes) {
         Map<String, Integer> countChanges = new HashMap<>();

@@ -28,7 +28,8 @@ public record RegistryDecider(Environment environment, NameAssigner names, Acqui
     }
 
     /**
-     * A request with a revocation is applied even if the home does not answer, because a stolen key must not outlast an outage.
+     * A request with a revocation, or with a limit and no reference, is applied even if the home does not answer, because a stolen key
+     * must not outlast an outage.
      *
      * @param isRefused whether this attempt has found a cause to refuse the request. An earlier attempt's finding takes precedence
      */
@@ -38,7 +39,11 @@ public record RegistryDecider(Environment environment, NameAssigner names, Acqui
             List<AcquirerRegistry.Change> changes,
             boolean isRefused,
             Consumer<Verdict> callback) {
-        Verdict fallback = !isRefused && changes.stream().anyMatch(AcquirerRegistry.Change::isRevocation)
+        boolean setsLimit = changes.stream().allMatch(change -> change.reference() == null)
+                && changes.stream()
+                        .anyMatch(change ->
+                                change.maxAmount() != null && change.maxAmount().isPresent());
+        Verdict fallback = !isRefused && (setsLimit || changes.stream().anyMatch(AcquirerRegistry.Change::isRevocation))
                 ? Verdict.APPLY
                 : Verdict.UNDECIDED;
         names.assignNames(listReservations(isRefused ? List.of() : changes), results -> {
@@ -74,11 +79,13 @@ public record RegistryDecider(Environment environment, NameAssigner names, Acqui
         for (AcquirerRegistry.Change change : changes) {
             String reference = registry.findNewReference(change);
             if (reference != null) {
+                // A request that is not refused takes a reference that is in use only if it also removes it.
+                long removalCount =
+                        registry.getRemovalCount(reference) + (registry.containsReference(reference) ? 1 : 0);
                 for (long millis :
                         List.of(nowMillis - RESERVATION_MARGIN_MILLIS, nowMillis + RESERVATION_MARGIN_MILLIS)) {
                     merchantsByName.put(
-                            "reference " + millis / RESERVATION_PERIOD_MILLIS + " "
-                                    + registry.getRemovalCount(reference) + " " + reference,
+                            "reference " + millis / RESERVATION_PERIOD_MILLIS + " " + removalCount + " " + reference,
                             change.holder().merchant().toString());
                 }
             }

@@ -397,6 +397,41 @@ class RegistryDifferentialTest {
     }
 
     @Test
+    void limitAppliesWithoutItsHome() {
+        startGateways(1, 6);
+        endpoints.subList(0, 3).forEach(this::stopGateway);
+        var change = new AcquirerRegistry.Change(
+                new CredentialScope(merchantKeys.getFirst(), null), null, null, OptionalLong.of(0), null, false);
+
+        assertThat(decideRequest("id", List.of(change))).isEqualTo(RegistryDecider.Verdict.APPLY);
+    }
+
+    @Test
+    void requestMovesAReferenceDuringItsReservation() {
+        startGateways(1, 3);
+        List<AcquirerRegistry.Change> creation = List.of(createReferenceChange(0, "shop"));
+        assertThat(decideRequest("creation", creation)).isEqualTo(RegistryDecider.Verdict.APPLY);
+        completeRequest(new Request("creation", creation));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(decideRequest("move", List.of(createReferenceChange(0, ""), createReferenceChange(1, "shop"))))
+                .isEqualTo(RegistryDecider.Verdict.APPLY);
+        assertThat(decideRequest("rival", List.of(createReferenceChange(0, ""), createReferenceChange(2, "shop"))))
+                .isEqualTo(RegistryDecider.Verdict.UNDECIDED);
+    }
+
+    private AcquirerRegistry.Change createReferenceChange(int merchantIndex, String reference) {
+        return new AcquirerRegistry.Change(
+                new CredentialScope(merchantKeys.get(merchantIndex), null), reference, null, null, null, false);
+    }
+
+    private RegistryDecider.Verdict decideRequest(String requestId, List<AcquirerRegistry.Change> changes) {
+        return simulation.await(callback -> gateways.get(endpoints.getLast())
+                .decider
+                .decideRequest(requestId, changes.toString(), changes, false, callback));
+    }
+
+    @Test
     void compactionAndRepairKeepEveryEntry() {
         startGateways(1, 3);
         Endpoint endpoint = endpoints.getFirst();
