@@ -14,7 +14,7 @@ that was pending at the upgrade was paid beside an upgraded copy's. Both are lik
 
 **What remains.**
 
-- Copies in different SDKs each pay an ID if both sign before either is registered. A registration that names both nonces would close this, with a new ledger operation.
+- Copies in different SDKs each pay an ID if the second signs before the first is registered, or while the ledger does not answer it. Nothing repeats that lookup. A registration that names both nonces would close this, with a new ledger operation.
 - Without the seed, Java's nonce cannot be computed. So a browser does not find the Java SDK's IDs. The same registration would close this too.
 - Two fundings of one ID both apply if neither is on the ledger when the other copy reads. Their terms differ, and a rule that the nonce alone decides would refuse other programs' fundings.
 

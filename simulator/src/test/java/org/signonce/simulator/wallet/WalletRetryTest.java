@@ -288,9 +288,9 @@ class WalletRetryTest {
         assertThatThrownBy(() -> shop.await(restored.wallet.sendAll(payouts, "wages")))
                 .isInstanceOf(CallFailedException.class);
         loss.cancel();
-        restored.payAccepted(100);
 
         assertThat(shop.await(restored.wallet.sendAll(payouts, "wages"))).allMatch(Payout.Result::isAccepted);
+        restored.payAccepted(100);
         assertThat(restored.wallet.getBalance().spendable()).isEqualTo(600);
     }
 
