@@ -8,7 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.signonce.checker.wire.Bytes32;
 
-/** Replays one account. It is never overdrawn, its reserved money pays only funded refunds, and it pays its debts unless it is frozen. */
+/** Replays one account. It is never overdrawn, its reserved money pays only funded refunds, and it pays its debts. From rules version 6, a frozen account pays none. */
 final class AccountReplay {
     enum Kind {
         CREDIT,
@@ -72,7 +72,8 @@ final class AccountReplay {
         checkFundedRefundsPaid(lastHeight);
         if (dueDebt > 0
                 && balance - lastBatchCredit > unavailableAmount
-                && !context.owners().mayBeFrozen(account, lastHeight)) {
+                && !(context.facts().hasRulesVersion6(lastHeight)
+                        && context.owners().mayBeFrozen(account, lastHeight))) {
             addViolation(Check.REFUND_MISMATCH, lastHeight, "owes refunds of " + dueDebt);
         }
         if (context.owners().isSwept(account, lastHeight) && balance - lastBatchCredit > unavailableAmount) {
@@ -114,7 +115,9 @@ final class AccountReplay {
                 changeFundedAmount(movement.spendId(), -fundedAmount);
                 dueDebt -= amount - fundedAmount;
                 balance -= amount;
-                if (amount > fundedAmount && context.owners().isFrozen(account, height)) {
+                if (amount > fundedAmount
+                        && context.facts().hasRulesVersion6(height)
+                        && context.owners().isFrozen(account, height)) {
                     addViolation(Check.FROZEN_MONEY_MOVED, height, "paid a debt while it was frozen");
                 }
             }

@@ -127,9 +127,18 @@ class HistoryCheckerOwnerTest extends HistoryMutation {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true, FROZEN_MONEY_MOVED", "true, false,", "false, true,", "false, false, REFUND_MISMATCH"})
-    void reportsADebtThatAFrozenAccountPaysOrAnUnfrozenOneKeeps(boolean isFrozen, boolean isPaid, Check expected)
-            throws Exception {
+    @CsvSource({
+        "1, true, true, FROZEN_MONEY_MOVED",
+        "1, true, false,",
+        "1, false, true,",
+        "1, false, false, REFUND_MISMATCH",
+        "0, true, true,",
+        "0, true, false, REFUND_MISMATCH",
+        "7, true, true,"
+    })
+    void reportsADebtThatAFrozenAccountPaysOrAnUnfrozenOneKeeps(
+            long rulesVersion6Height, boolean isFrozen, boolean isPaid, Check expected) throws Exception {
+        history.rulesVersion6Height = rulesVersion6Height;
         setFrozen(complianceKey, history.merchant, true);
         setFrozen(complianceKey, history.merchant, isFrozen);
         history.sealUntilOpen(5);

@@ -46,6 +46,7 @@ final class TestHistory {
     int confirmationDepth = 1;
     int fundingCreditTag = 33;
     long claimWindowMillis;
+    long rulesVersion6Height;
 
     TestHistory(Path directory) throws IOException, GeneralSecurityException {
         this.directory = directory;
@@ -63,6 +64,7 @@ final class TestHistory {
                         confirmationDepth,
                         (confirmationDepth + 1) * TestLedger.INTERVAL_MILLIS,
                         ledger.rulesHeight,
+                        rulesVersion6Height,
                         WINDOW_BATCHES * TestLedger.INTERVAL_MILLIS,
                         claimWindowMillis,
                         1,

@@ -12,6 +12,7 @@ import java.util.List;
  * are the hexadecimal form of their wire encoding.
  *
  * @param rulesHeight the first batch under rules version 2, or 0 if there is none
+ * @param rulesVersion6Height the first batch that is known to be under rules version 6, or 0 if there is none
  * @param claimWindowMillis the ledger time from the first claim against a bond until it pays, or 0 if unknown
  */
 public record NetworkFacts(
@@ -22,6 +23,7 @@ public record NetworkFacts(
         int confirmationDepth,
         @JsonProperty("settlementMarginMs") long settlementMarginMillis,
         long rulesHeight,
+        long rulesVersion6Height,
         @JsonProperty("reversalWindowMs") long reversalWindowMillis,
         @JsonProperty("claimWindowMs") long claimWindowMillis,
         int ledgerPartitionCount,
@@ -42,6 +44,10 @@ public record NetworkFacts(
 
     public boolean hasRulesVersion2(long height) {
         return rulesHeight > 0 && height >= rulesHeight;
+    }
+
+    public boolean hasRulesVersion6(long height) {
+        return rulesVersion6Height > 0 && height >= rulesVersion6Height;
     }
 
     /** Returns a lower bound on the last batch of the reversal window of a payment in batch {@code height}. */

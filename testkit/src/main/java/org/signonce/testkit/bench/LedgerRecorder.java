@@ -111,7 +111,7 @@ final class LedgerRecorder {
 
     /** Records the network's parameters, and on the first worker the headers. The checker derives from the last one which batches are confirmed. */
     void recordNetwork(Path historyDirectory, long lastHeight) throws IOException, InterruptedException {
-        createFacts().writeTo(historyDirectory);
+        createFacts(lastHeight).writeTo(historyDirectory);
         if (context.getShare().index() == 0) {
             recordHeaders(lastHeight);
         }
@@ -177,9 +177,11 @@ final class LedgerRecorder {
         return ledger.runCall((client, callback) -> client.exportBatch(partition, height, cursor, callback));
     }
 
-    private NetworkFacts createFacts() throws InterruptedException {
+    private NetworkFacts createFacts(long lastHeight) throws InterruptedException {
         NetworkPolicy policy = ledger.runCall((client, callback) -> client.getPolicy(partitions.getFirst(), callback));
         NetworkParameters parameters = directory.parameters();
+        // The ledger does not publish the first batch of version 6. A private cluster starts with its newest version.
+        long rulesVersion6Height = policy.rulesVersion() < 6 ? 0 : isPrivateCluster ? 1 : lastHeight;
         return new NetworkFacts(
                 formatHex(parameters.networkId()),
                 formatHex(parameters.ledgerKey()),
@@ -188,6 +190,7 @@ final class LedgerRecorder {
                 parameters.confirmationDepth(),
                 parameters.getSettlementMarginMillis(),
                 policy.rulesHeight(),
+                rulesVersion6Height,
                 policy.reversalWindowMillis(),
                 computeClaimWindowMillis(),
                 directory.ledgerPartitions().size(),
