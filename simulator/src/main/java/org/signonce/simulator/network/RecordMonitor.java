@@ -11,6 +11,7 @@ import org.signonce.protocol.Committee;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.Statement;
+import org.signonce.protocol.api.guarantor.RecallStep;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.PublicKey;
 
@@ -43,8 +44,16 @@ final class RecordMonitor {
         addEntries(statement);
     }
 
-    /** For a statement that may omit exact records. */
-    void addEntries(Statement statement) {
+    /** {@code statements} list consecutive parts of one range, so the last one shows where the listing ends. */
+    void addRecallAnswer(RecallStep step, List<Statement> statements) {
+        // Without listsSpends, a coin without an entry may still have its exact record.
+        if (step.listsSpends() && !statements.isEmpty()) {
+            addStatement(statements.getLast());
+        }
+        statements.forEach(this::addEntries);
+    }
+
+    private void addEntries(Statement statement) {
         statement
                 .entries()
                 .forEach(entry -> putRecord(

@@ -107,9 +107,11 @@ final class VoteMonitor {
                 answers.isEmpty() ? List.of() : message.decodeRequest(GuarantorMethods.REQUEST_STATEMENTS);
         for (int index = 0; index < Math.min(answers.size(), requests.size()); index++) {
             List<Statement> statements = answers.get(index).listStatements();
-            boolean omitsRecords =
-                    requests.get(index) instanceof RecallStep step && (!step.listsSpends() || statements.size() > 1);
-            statements.forEach(omitsRecords ? records::addEntries : records::addStatement);
+            if (requests.get(index) instanceof RecallStep step) {
+                records.addRecallAnswer(step, statements);
+            } else {
+                statements.forEach(records::addStatement);
+            }
         }
     }
 
