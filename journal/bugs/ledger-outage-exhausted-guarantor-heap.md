@@ -28,6 +28,7 @@ So a lock's newest record stays while it is recent, the logged page carries it, 
 The cursor ranks records by their whole amounts, because only the sweep knows which coins are spent. The speed at a lane's rate was not measured.
 
 **Still open.** Only a primary refuses, and only votes. Live locks that arrive by replication, a failover or statements can exceed the limit, and the pool's free blocks have no budget.
+`TableLimitTest.backupOfTwoShardsStaysWithinTheLimit` shows the first case, and is marked as expected to fail.
 The [sizing section](../../docs/operator-guide.md#sizing) lists each structure.
 A node that restarts after a long outage [votes only once it has read](../../docs/guarantor.md#settled-coins) the spends that the ledger has settled since. With 6.8 million inputs and all nodes on four cores, the replay took 30 s, and that reading had not ended 90 s later.
 

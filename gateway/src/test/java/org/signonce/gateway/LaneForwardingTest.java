@@ -2,6 +2,7 @@ package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.GatewayFixture.PRICE;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -310,6 +311,27 @@ class LaneForwardingTest {
 
         assertThat(outcome.state()).isEqualTo(SettlementOutcome.State.VOIDED);
         assertThat(fixture.getBalance(payer.key)).isEqualTo(PRICE);
+    }
+
+    @Test
+    void paymentBypassesALaneWithoutARouteToTheGuarantors() {
+        Payer otherLanePayer = createPayer(0);
+        for (int gateway = 3; gateway < 6; gateway++) {
+            Endpoint endpoint = fixture.getGateway(gateway);
+            fixture.guarantors.forEach(
+                    guarantor -> fixture.simulation.getNetwork().blockLink(endpoint, guarantor.endpoint));
+        }
+        for (int second = 0; second < 30; second++) {
+            startPayments(10, 300);
+            fixture.runBatches(1);
+        }
+
+        PaymentOutcome outcome = fixture.submitPayment(0, createTap());
+
+        assertThat(fixture.submitPayment(otherLanePayer.signPayment())).isEqualTo(PaymentOutcome.ACCEPTED);
+        expectFailure(
+                "gateways keep forwarding payments to a lane that reaches no guarantor",
+                () -> assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED));
     }
 
     private Payer createPayer(int lane) {

@@ -1,6 +1,7 @@
 package org.signonce.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -77,6 +78,16 @@ class WebhookClientTest {
                 .isEmpty();
     }
 
+    @Test
+    void successStatusWithALargeHeaderAcknowledgesTheMessage() {
+        Optional<String> failure = postMessage(LISTENER_NETWORK, "http://receiver.test", "/large-header");
+
+        assertThat(requestedPaths).containsExactly("/large-header");
+        expectFailure(
+                "a response with a header line above 8,192 bytes acknowledges no webhook message",
+                () -> assertThat(failure).isEmpty());
+    }
+
     private Optional<String> postMessage(List<String> allowedNetworks, String origin, String path) {
         var resolver = new SystemDefaultDnsResolver() {
             @Override
@@ -98,6 +109,9 @@ class WebhookClientTest {
             if (path.startsWith("/redirect/")) {
                 exchange.getResponseHeaders().add("Location", "/ok");
                 exchange.sendResponseHeaders(Integer.parseInt(path.substring("/redirect/".length())), -1);
+            } else if (path.equals("/large-header")) {
+                exchange.getResponseHeaders().add("Content-Security-Policy", "a".repeat(9_000));
+                exchange.sendResponseHeaders(200, -1);
             } else if (path.equals("/silent")) {
                 stopped.await();
             } else {

@@ -1,6 +1,7 @@
 package org.signonce.simulator.guarantor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,6 +83,33 @@ class TableLimitTest extends OperatorFixture {
 
         assertVoted(refused);
         assertRefused(RefusalCode.CONFLICT, spendEach(locks, 5));
+    }
+
+    /** {@code n0} is the primary of one shard and a member of no other. {@code n1} is a backup of both shards. */
+    @Test
+    void backupOfTwoShardsStaysWithinTheLimit() {
+        splitShard();
+        client.prefetch(operator.getOperatorKey());
+        simulation.runFor(Duration.ofMillis(20));
+        for (int round = 0; round < 60; round++) {
+            requestVotes(spendEach(createLocks(10), 0));
+        }
+
+        long backupBytes = getTableBytes("n1");
+
+        assertThat(getTableBytes("n0")).isBetween(MAX_TABLE_BYTES / 2, MAX_TABLE_BYTES + 1_000);
+        expectFailure(
+                "live locks that arrive by replication exceed max_table_bytes",
+                () -> assertThat(backupBytes).isLessThan(MAX_TABLE_BYTES + 1_000));
+    }
+
+    private long getTableBytes(String nodeId) {
+        return operator.getMachine(nodeId)
+                .getEnvironment()
+                .getMetrics()
+                .collectSamples()
+                .get("signonce_guarantor_table_bytes")
+                .longValue();
     }
 
     /** Returns the size of the table that the node's log describes, without a limit. */
