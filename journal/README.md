@@ -325,7 +325,7 @@ and mark the entries that it supersedes.
 - [One undecided certificate filled the outbox](bugs/undecided-certificate-fills-outbox.md)
 - [An unfrozen wallet paid from a recalled lock](bugs/unfrozen-wallet-paid-from-recalled-lock.md)
 - [A failover retried one unreachable source for ever](bugs/unreachable-copy-source.md)
-- [An unreadable sector stopped a node whose peer had the data](bugs/unreadable-sector-stopped-the-node.md)
+- [An unreadable sector stops a node whose peer has the data (open)](bugs/unreadable-sector-stopped-the-node.md)
 - [Two copies of a wallet paid one request ID during an outage of the ledger](bugs/unregistered-transfer-paid-twice.md)
 - [Two unsafe defaults](bugs/unsafe-defaults.md)
 - [One owner displaced other owners' unsettled records](bugs/unsettled-record-budget.md)

@@ -1,24 +1,20 @@
-# An unreadable sector stopped a node whose peer had the data
+# An unreadable sector stops a node whose peer has the data (open)
 
 **Found by** an independent tester, a model. Reads of one sector of a log failed with EIO. A gateway halted and a ledger primary did not start, while both repair wrong bytes in the same sector.
 
 ## Cause
 
-Only the scrubber's check took an `IOException` for damage. The search for the next record, the recovery of the last segment, the check of headers and the reading of snapshots let it escape.
+Only the scrubber's check takes an `IOException` for damage. The search for the next record, the recovery of the last segment, the check of headers and the reading of snapshots let it escape.
 
-## Fix
+## A fix that was undone
 
-`UnreadableSectors` repeats a failed read sector by sector and presents those that fail again as zeros. Logs and snapshots then report them by their checksums, and each role repairs them as it does other damage.
+Commit `e4d2c070` presented an unreadable sector as zeros, so that checksums reported it like other damage, and refused a log whose tail was unreadable.
 
-- An unreadable sector after the last valid record makes the log refuse to open. As zeros it would pass for a torn write, and a guarantor would forget votes.
-- A repair replaces the whole sector first, because the kernel reads a page to change a part of it. For that reason a damaged segment does not become a spare either.
-- An unreadable header is not restored alone. That would zero the records in its sector, and a short segment would look empty after a crash.
-- More than 16 such sectors in one read are a failure of the device, and still halt the node.
+A second tester let the first four reads of a log's last sector fail, and later ones succeed. The recovery took the zeros for a torn write, and the check of the tail, which read again, passed. A one-node operator then gave 28 second votes,
+and a ledger without a mirror lost 14 receipts. Halting is better, so the commit was undone.
 
-## Cost
-
-A start reads the rest of the last segment once more. A ledger node with an unreadable tail refuses to run although its peer has the records, and needs `signonce init`.
+A fix must decide on the very reads that found the log's end, and must never write back bytes that it has zeroed. Its test needs reads that fail only for a while.
 
 ## Test
 
-`UnreadableSectorTest` uses a new fault of the simulated disk, which also fails a partial write of the sector. No real device was tried.
+`UnreadableSectorTest`, as an expected failure.

@@ -2,7 +2,6 @@ package org.signonce.runtime.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.signonce.runtime.storage.CorruptDataException;
@@ -37,7 +36,7 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
     static Segment open(Disk disk, String fileName, long expectedStartPosition) throws IOException {
         SegmentFile file = new SegmentFile(disk, fileName);
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-        UnreadableSectors.readOrZero(file, 0, header);
+        file.read(0, header);
         int checksum = header.getInt(HEADER_BYTES - Integer.BYTES);
         boolean isIntact = checksum == computeChecksum(header.array(), HEADER_BYTES - Integer.BYTES);
         if (isIntact && header.getInt(0) == MAGIC && header.getInt(4) != FORMAT_VERSION) {
@@ -90,7 +89,7 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
         long position = fromPosition;
         while (position + RECORD_HEADER_BYTES <= limitPosition) {
             if (buffer.remaining() < RECORD_HEADER_BYTES) {
-                UnreadableSectors.readOrZero(source, toFileOffset(position), buffer.clear());
+                source.read(toFileOffset(position), buffer.clear());
                 buffer.flip();
             }
             int index = buffer.position();
@@ -102,8 +101,7 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
             buffer.position(index + RECORD_HEADER_BYTES).get(payload, 0, bufferedBytes);
             if (bufferedBytes < payload.length) {
                 long offset = toFileOffset(position) + RECORD_HEADER_BYTES + bufferedBytes;
-                UnreadableSectors.readOrZero(
-                        source, offset, ByteBuffer.wrap(payload).position(bufferedBytes));
+                source.read(offset, ByteBuffer.wrap(payload).position(bufferedBytes));
             }
             if (buffer.getInt(index + 8) != computeChecksum(payload, payload.length)) {
                 break;
@@ -120,7 +118,7 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
     /** Returns whether the bytes at {@code position} are a valid record header. */
     boolean hasRecordAt(long position, long limitPosition) throws IOException {
         ByteBuffer header = ByteBuffer.allocate(RECORD_HEADER_BYTES);
-        UnreadableSectors.readOrZero(file, toFileOffset(position), header);
+        file.read(toFileOffset(position), header);
         return isValidHeader(header, 0, position, limitPosition);
     }
 
@@ -129,8 +127,7 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
      * Linux keeps the data readable but marks it clean, so without the rewrite no later fsync would persist it.
      *
      * @param keepsDamage whether to continue after an invalid record that a later group commit proves to have been durable
-     * @throws CorruptDataException if there is such a record, unless {@code keepsDamage}, or if a sector after the last valid
-     *     record is unreadable
+     * @throws CorruptDataException if there is such a record, unless {@code keepsDamage}
      */
     long recoverEndPosition(boolean keepsDamage) throws IOException {
         long limitPosition = startPosition + file.getSize() - HEADER_BYTES;
@@ -149,42 +146,15 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
                                 .formatted(fileName, endPosition, commitPosition));
             }
         } while (commitPosition >= 0);
-        requireReadableTail(endPosition, limitPosition);
         if (endPosition > startPosition) {
             ByteBuffer header = ByteBuffer.allocate(RECORD_HEADER_BYTES);
-            UnreadableSectors.readOrZero(file, toFileOffset(lastPosition[0]), header);
+            file.read(toFileOffset(lastPosition[0]), header);
             long groupPosition = lastPosition[0] - header.getInt(4);
             ByteBuffer group = ByteBuffer.allocate((int) (endPosition - groupPosition));
-            UnreadableSectors.readOrZero(file, toFileOffset(groupPosition), group);
-            overwrite(toFileOffset(groupPosition), group.flip());
+            file.read(toFileOffset(groupPosition), group);
+            file.write(toFileOffset(groupPosition), group.flip());
         }
         return endPosition;
-    }
-
-    /** A crash tears a write, but leaves it readable. An unreadable sector may hide any number of durable commits. */
-    private void requireReadableTail(long endPosition, long limitPosition) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(limitPosition - endPosition, 0, SEARCH_BUFFER_BYTES));
-        for (long position = endPosition; position < limitPosition; position += buffer.capacity()) {
-            List<Long> sectorOffsets = UnreadableSectors.readOrZero(file, toFileOffset(position), buffer.clear());
-            if (!sectorOffsets.isEmpty()) {
-                throw new CorruptDataException(
-                        "log segment %s has an unreadable sector at offset %d, and no intact commit after it"
-                                .formatted(fileName, sectorOffsets.getFirst()));
-            }
-        }
-    }
-
-    /** Writes over existing bytes. The kernel reads a sector to change a part of it, so an unreadable one is replaced first. */
-    void overwrite(long offset, ByteBuffer bytes) throws IOException {
-        for (long sectorOffset : UnreadableSectors.readOrZero(file, offset, ByteBuffer.allocate(bytes.remaining()))) {
-            ByteBuffer sector = ByteBuffer.allocate(UnreadableSectors.SECTOR_BYTES);
-            if (sectorOffset == 0) {
-                sector.put(encodeHeader(startPosition, salt));
-            }
-            file.write(sectorOffset, sector.clear());
-            file.sync();
-        }
-        file.write(offset, bytes);
     }
 
     /** Returns the first valid record of a group commit that starts after {@code endPosition}, or -1. */
@@ -197,7 +167,7 @@ record Segment(String fileName, SegmentFile file, long startPosition, long salt)
         ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(limitPosition - endPosition, 0, SEARCH_BUFFER_BYTES));
         int stride = SEARCH_BUFFER_BYTES - RECORD_HEADER_BYTES;
         for (long base = endPosition + 1; base < limitPosition; base += stride) {
-            UnreadableSectors.readOrZero(file, toFileOffset(base), buffer.clear());
+            file.read(toFileOffset(base), buffer.clear());
             for (int index = 0; index + RECORD_HEADER_BYTES <= buffer.position(); index++) {
                 long position = base + index;
                 if (isValidHeader(buffer, index, position, limitPosition)

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +59,6 @@ final class SegmentSet {
     private final long segmentBytes;
     private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final Deque<String> spareFileNames = new ArrayDeque<>();
-
-    /** The start positions of the segments that do not become spares, because a commit cannot overwrite a part of an unreadable sector. */
-    private final Set<Long> damagedSegments = ConcurrentHashMap.newKeySet();
-
     private volatile long closedPosition = -1;
     private ByteBuffer groupBuffer = ByteBuffer.allocate(0);
 
@@ -142,14 +137,10 @@ final class SegmentSet {
         for (Segment segment : segments.tailMap(fromPosition).values()) {
             ByteBuffer header = ByteBuffer.allocate(Segment.HEADER_BYTES);
             ByteBuffer expected = Segment.encodeHeader(segment.startPosition(), segment.salt());
-            boolean isReadable;
             try (DiskFile uncached = disk.openUncached(segment.fileName())) {
-                isReadable = UnreadableSectors.readOrZero(
-                                Objects.requireNonNullElse(uncached, segment.file()), 0, header)
-                        .isEmpty();
+                Objects.requireNonNullElse(uncached, segment.file()).read(0, header);
             }
-            // An unreadable header shares its sector with records, whose repair restores it.
-            if (isReadable && !header.flip().equals(expected)) {
+            if (!header.flip().equals(expected)) {
                 segment.file().write(0, expected);
                 segment.file().sync();
             }
@@ -167,7 +158,6 @@ final class SegmentSet {
                     entry -> position[0] = entry.getNextPosition());
         } catch (CorruptDataException | IOException _) {
             // An unreadable sector is damage too.
-            damagedSegments.add(getSegmentStart(position[0]));
         }
         return position[0];
     }
@@ -207,7 +197,7 @@ final class SegmentSet {
             if (verify(entry.position(), entry.getNextPosition(), entry.getNextPosition()) == entry.position()) {
                 ByteBuffer record = ByteBuffer.allocate(RecordLog.RECORD_OVERHEAD_BYTES + entry.payload().length);
                 segment.encodeRecord(record, entry.position(), entry.payload());
-                segment.overwrite(segment.toFileOffset(entry.position()), record.flip());
+                segment.file().write(segment.toFileOffset(entry.position()), record.flip());
                 changedFiles.add(segment.file());
             }
         }
@@ -322,7 +312,6 @@ final class SegmentSet {
                     consumer.accept(entry);
                 });
             } catch (CorruptDataException _) {
-                damagedSegments.add(getSegmentStart(position[0]));
                 long segmentEnd = getSegmentEnd(position[0], limitPosition);
                 long nextPosition =
                         segments.floorEntry(position[0]).getValue().findLaterRecord(position[0], 0, segmentEnd);
@@ -345,7 +334,7 @@ final class SegmentSet {
         List<DiskFile> deletedFiles = new ArrayList<>();
         for (Segment segment : new ArrayList<>(segments.headMap(startPosition).values())) {
             segments.remove(segment.startPosition());
-            if (!damagedSegments.remove(segment.startPosition()) && spareFileNames.size() < MAX_SPARE_COUNT) {
+            if (spareFileNames.size() < MAX_SPARE_COUNT) {
                 segment.file().close();
                 String spareFileName = formatFileName(segment.startPosition(), SPARE_SUFFIX);
                 disk.rename(segment.fileName(), spareFileName);

@@ -52,14 +52,14 @@ public final class SnapshotFile {
             }
             long size = file.getSize();
             ByteBuffer pair = ByteBuffer.allocate(PAIR_BYTES);
-            UnreadableSectors.readOrZero(file, 0, pair);
+            file.read(0, pair);
             if (pair.getInt(0) != MAGIC || pair.getInt(4) != FORMAT_VERSION) {
                 throw new CorruptDataException(
                         "%s is not a snapshot of version %d".formatted(fileName, FORMAT_VERSION));
             }
             long offset = PAIR_BYTES;
             for (int chunkIndex = 0; offset + PAIR_BYTES <= size; chunkIndex++) {
-                UnreadableSectors.readOrZero(file, offset, pair.clear());
+                file.read(offset, pair.clear());
                 int length = pair.getInt(0);
                 if (length == END_MARKER && pair.getInt(4) == chunkIndex && offset + PAIR_BYTES == size) {
                     return true;
@@ -68,7 +68,7 @@ public final class SnapshotFile {
                     break;
                 }
                 byte[] chunk = new byte[length];
-                UnreadableSectors.readOrZero(file, offset + PAIR_BYTES, ByteBuffer.wrap(chunk));
+                file.read(offset + PAIR_BYTES, ByteBuffer.wrap(chunk));
                 if (pair.getInt(4) != computeChunkChecksum(chunk, chunkIndex)) {
                     break;
                 }
