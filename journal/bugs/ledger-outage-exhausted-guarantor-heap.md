@@ -27,7 +27,11 @@ So a lock's newest record stays while it is recent, the logged page carries it, 
 **Cost.** A vote updates three sums and compares two. Coalescing starts at 81% of `max_table_bytes` instead of 100%, and standby copies end there. From 88% a retry can get `conflict` within a minute of its vote.
 The cursor ranks records by their whole amounts, because only the sweep knows which coins are spent. The speed at a lane's rate was not measured.
 
-**Still open.** Only a primary refuses, and only votes. Live locks that arrive by replication, a failover or statements can exceed the limit, and the pool's free blocks have no budget.
+**A regression.** A second tester restarted a node after many locks had expired. The replay revived them, and their free slots then kept a table at 9% in the last stage, so 19 of 20 immediate retries got `conflict`.
+The last stage now counts only live bytes.
+
+**Still open.** A replay still revives expired locks, and can coalesce records for them. Their free slots can keep a table in the stage of 10 s, without an alert, until a checkpoint and a restart.
+Only a primary refuses, and only votes. Live locks that arrive by replication, a failover or statements can exceed the limit, and the pool's free blocks have no budget.
 `TableLimitTest.backupOfTwoShardsStaysWithinTheLimit` shows the first case, and is marked as expected to fail.
 The [sizing section](../../docs/operator-guide.md#sizing) lists each structure.
 A node that restarts after a long outage [votes only once it has read](../../docs/guarantor.md#settled-coins) the spends that the ledger has settled since. With 6.8 million inputs and all nodes on four cores, the replay took 30 s, and that reading had not ended 90 s later.

@@ -138,8 +138,12 @@ public final class TableBudget {
         return locks;
     }
 
+    /** No coalescing frees the slots of removed locks, so those never cost the records of the taps in progress. */
     private Stage selectStage(int firstStageSteps) {
         int index = STAGES.length - 1;
+        if (table.getLiveBytes() <= computeThresholdBytes(maxBytes, firstStageSteps + index)) {
+            index--;
+        }
         while (index > 0 && !exceedsSteps(firstStageSteps + index)) {
             index--;
         }

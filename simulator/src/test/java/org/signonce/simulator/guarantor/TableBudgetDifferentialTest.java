@@ -162,6 +162,36 @@ class TableBudgetDifferentialTest {
         assertSignedCoinsAreRefused();
     }
 
+    @Test
+    void slotsOfRemovedLocksDisplaceNoRecentRecord() {
+        createStore(12_000, UNLIMITED_BYTES);
+        for (int step = 0; step < 100; step++) {
+            requestVotes(300, /* hasCheaters= */ false);
+        }
+        List<ExpectedLock> keptLocks = locks.stream()
+                .filter(lock -> !lock.signedCoins.isEmpty())
+                .limit(30)
+                .toList();
+        advanceClock(600);
+        store.write(new LogEntry.Settlements(
+                getTimeSeconds(),
+                locks.stream()
+                        .filter(lock -> !keptLocks.contains(lock))
+                        .<LockSettlement>map(lock ->
+                                new LockSettlement.Closed(lock.key, FALLBACK_TIME_MILLIS, List.of(LockNumber.of(1, 1))))
+                        .toList()));
+        restartStore(MAX_BYTES);
+        assertThat(store.getTable().getLiveBytes()).isLessThan(MAX_BYTES / 4);
+        locks.retainAll(keptLocks);
+        signedSpends.clear();
+
+        for (int step = 0; step < 20; step++) {
+            requestVotes(100, /* hasCheaters= */ false);
+        }
+
+        assertThat(listExactSpends()).hasSize(2_000);
+    }
+
     private void spendForTenMinutes() {
         for (int second = 0; second < 600; second++) {
             advanceClock(1);
