@@ -305,6 +305,7 @@ and mark the entries that it supersedes.
 - [`send` without a request ID paid twice or dropped a transfer](bugs/send-without-request-id.md)
 - [The shard map's log with a large map, a slow disk or a damaged file](bugs/shard-map-log-limits.md)
 - [A tap halted a gateway of 0.2.0](bugs/signed-proof-halts-old-gateway.md). **Superseded** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
+- [A committee without a quorum delays the returns of a healthy one (open)](bugs/silent-committee-delays-other-returns.md)
 - [One silent committee made gates lose the other committee's deferred taps](bugs/silent-committee-starves-collection.md)
 - [A Java gate whose clock was two years slow connected to nothing](bugs/slow-clock-fails-tls.md)
 - [Gateways recovered slowly from a backlog](bugs/slow-recovery-from-a-backlog.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
@@ -358,6 +359,7 @@ and mark the entries that it supersedes.
 - [What the fixes of 0.4.0 cost at 20,000 transfers/s](measurements/cost-of-the-0.4.0-fixes.md)
 - [What the speed work gained on one machine](measurements/speed-work-on-one-machine.md)
 - [What the homes, the list of voided spends and the new evidence path cost](measurements/cost-of-the-0.5.0-fixes.md)
+- [The cost of the fixes of 0.6.0](measurements/cost-of-the-0.6.0-fixes.md)
 - [Cost of the safety rules](measurements/cost-of-the-safety-rules.md)
 - [Real machines, up to full scale](measurements/full-scale.md)
 - [What a transfer costs the ledger and the watchtowers](measurements/ledger-cost.md)

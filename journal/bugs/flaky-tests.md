@@ -53,6 +53,8 @@ With seeds 1 to 24, the surviving sites' success in the first 3 s was 0.9881 to 
 A trace of seed 18 shows 39 of its 41 early failures in the first 600 ms. Most of the late taps are in the starved gateway's lane. That gateway has half of its CPU time, takes the lost site's taps, and is the only outbox peer of the lane's third gateway,
 so a hedge to the third gateway waits for it too. Only the backup lanes help, and they take over once the weights have fallen. The test's limits and seed are unchanged.
 
+At `85d18327`, 3 of seeds 1 to 16 failed: seed 1 with a later success of 0.9976, seed 15 with 0.9953, and seed 4 with 0.985 in the lost site. In seed 1 the late taps waited 100 to 150 ms for their payment ID, seconds after the loss.
+
 ## A background slice before a queued task
 
 `ProductionEnvironmentTest.shouldRunQueuedTasksBeforeTheNextBackgroundSlice` failed once on a machine with a load of 250. The test was wrong: a slice that has waited for 1 ms runs first by design, so it required that its thread
