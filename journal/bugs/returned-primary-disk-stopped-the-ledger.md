@@ -27,6 +27,10 @@ The marker is an empty `UnlistSpends`, which has no effect and which the last re
 Each start compares 1 MiB of log. If the mirror was rolled back and the primary replaced at once, which is two faults, and the first disk returns later, a tail shorter than about one batch is dropped although it had receipts.
 The network had by then continued without it. A replacement under 0.5.0 left no marker, so its first disk halts the primary, now with a message that names this cause.
 
+## Still open
+
+A second tester replaced the disk by a copy that was not behind the mirror. No marker was logged, so the first disk's return halts the primary, with no loss. Logging the marker at every start would close that.
+
 ## Test
 
 `RecoveryTest` returns such a disk after 0, 3 and 200 further payments, and requires a halt for a branch with committed batches.
