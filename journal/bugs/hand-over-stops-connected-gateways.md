@@ -46,7 +46,26 @@ end up deciding if one can call the other, and each is connected to its holder i
 
 No policy cycles between promise and cancellation.
 
-**What remains.** A member whose holder is dead or cut off from both peers stays bound, because every way to unbind it alone is one of the faults above. A member that restarts still needs its own calls to both peers, or to its holder.
+## A promise that outlasted its hand-over
+
+An independent tester (a model) found this regression of the fix above. B could not call C. C paused, and A and B handed over. When C resumed, A was released, but B still missed C and stayed bound to A.
+After A's crash, B and C were ready and connected, and decided nothing. The check of progress had excused that state, because B was no longer connected to its holder.
+
+**Fix.** A member that misses the third keeps asking its holder for a promise in return. If the holder is ready and unbound and refuses, it is in contact with the third, and the member cancels its own promise.
+The refusal counts only for the binding during which the request was sent. Only the time of a cancellation changes, and the model's safety covers a cancellation at any time.
+
+An unbound holder alone is no such signal: every hand-over starts in that state, so none would begin while the third can call but accepts no calls.
+
+The model now also requires that no promise remains while all three are ready, and each can call a peer and be called by one. Of those 18 link sets, 17 kept a promise without this rule, and none does with it.
+There is still no cycle. The check's recovery step had to take the holder from either peer, as the code does.
+
+**Cost.** No new message. A member that alone cannot call the third can no longer restart from its former holder, just as if there had been no hand-over.
+
+**Tests.** `HandOverRestartTest.gatewayThatAloneMissesTheThirdIsReleasedBeforeItsHolderCrashes`, and `HomeSimulationTest.anyTwoMembersDecideAfterAHandOverHasEnded` with the 18 link sets.
+
+## Limits, cost and tests
+
+**What remains.** A member whose holder is dead or cut off from both peers stays bound, because every way to unbind it alone is one of the faults above. A member that can call neither peer, and that only its holder calls, stays bound too. A member that restarts still needs its own calls to both peers, or to its holder.
 
 **Cost.** Method 701. A member sends it ten times a second to each peer, but only while a peer is unreachable or bound. A recovery that takes over a second now causes a hand-over between the other two.
 

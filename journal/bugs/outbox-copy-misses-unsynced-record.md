@@ -18,8 +18,27 @@ acknowledgment finds the record at the creator, and a creator that has restarted
 Found by reading. A gateway on a rolled-back disk was ready while a peer was down, although that peer could hold the only copy of a certificate.
 
 Each gateway now reports its log's durable position to its peers five times a second. At its start it asks for the last report, and a shorter log counts as a damaged one: the
-gateway is ready only after it has copied from both peers. The peers keep the reports in memory. That suffices, because a gateway recovers without one peer only from a peer that has run since
-the hand-over. A disk from another history with a longer log passes that test, so `outbox_repaired` in `/status` says whether both peers have been copied.
+gateway is ready only after it has copied from both peers. A disk from another history with a longer log passes that test, so `outbox_repaired` in `/status` says whether both peers have been copied.
+
+### A holder with a stale position
+
+An independent tester (a model) broke the first version of that check. A could not call B, so its certificates were on A and C. C was killed, A and B handed over, and A restarted from a backup.
+A was ready, C's disk was replaced, and 5 of 5 accepted payments were never paid.
+
+**Cause.** Positions travelled only in A's own calls, but its promise travelled in the reply to B's call. So B held the promise with a position from before the cut.
+
+**Fix.** The peers keep positions in memory only. A gateway recovers without one peer only from its holder, so the holder must know the position:
+
+- The reply to a report has the server's own position.
+- A holder accepts a promise only after such an exchange. A recovery also counts a peer's table only after one; otherwise a repaired link could make the gateway ready before its next comparison.
+- A position names its process. Only a gateway's own report, which follows its comparison, replaces those of earlier processes. So a reply from an old disk erases no evidence, and a delayed report lowers no position of its process.
+
+The periodic replies alone would leave a window after each repaired link. A field in the copy reply would change a released format. Requiring `outbox_repaired` before every replacement of a disk
+would forbid it whenever a gateway has restarted since the disk was lost, so the runbook requires it only for a disk that may be old.
+
+**Cost.** One more round trip in a hand-over, and for each peer in a recovery.
+
+**Tests.** `HandOverRestartTest`: `gatewayOnAnOldDiskIsNotReadyAfterAHandOverAcrossAOneWayCut` and `handOverAndRecoveryAwaitTheOutboxPosition`.
 
 ## The other replicated stores
 

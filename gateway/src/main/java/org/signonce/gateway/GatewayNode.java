@@ -263,6 +263,7 @@ public final class GatewayNode implements Node {
                 new ReversalForwarder(environment, lanes, authorizer, settlements, admission));
 
         groupState.start();
+        homes.attachOutbox(certificateOutbox);
         homes.start();
         health.start();
         transport.start(homes);

@@ -1,8 +1,10 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,12 +16,15 @@ import org.signonce.gateway.replication.HomeMethods.CopyPurpose;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.runtime.Cancellable;
+import org.signonce.runtime.simulated.SimulatedDisk;
 
 /** Gateways that restart one at a time, each as soon as the previous one is ready, do not need a third that is down or paused. */
 class HandOverRestartTest {
     private final GatewayFixture fixture = new GatewayFixture(173);
     private final GatewayFixture.Payer payer = fixture.createPayer();
     private final Payment first = payer.signPayment();
+    private final List<Cancellable> blockedCalls = new ArrayList<>();
 
     @BeforeEach
     void acceptFirstPayment() {
@@ -170,13 +175,130 @@ class HandOverRestartTest {
         assertGroupDecides();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gatewayThatAloneMissesTheThirdIsReleasedBeforeItsHolderCrashes(boolean isCutSymmetric) {
+        blockCalls(1, 2);
+        if (isCutSymmetric) {
+            blockCalls(2, 1);
+        }
+        fixture.gatewayMachines.get(2).pause();
+        fixture.runBatches(4);
+        assertThat(fixture.gateways[1].getStatus()).containsKey("payment_id_holder");
+        fixture.gatewayMachines.get(2).resume();
+        fixture.runBatches(4);
+        fixture.gatewayMachines.get(0).kill();
+        unblockCalls();
+        fixture.runBatches(4);
+
+        assertThat(fixture.submitPayment(1, fixture.createRequest(payer.signAgain(first)))
+                        .refusal())
+                .isEqualTo(RefusalCode.WRONG_PAYMENT_ID);
+        assertThat(fixture.submitPayment(1, fixture.createRequest(payer.signPayment())))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void gatewayThatOnlyItsHolderCallsIsReleasedWhenTheThirdReturns() {
+        blockCalls(1, 0);
+        blockCalls(1, 2);
+        blockCalls(2, 1);
+        fixture.gatewayMachines.get(2).pause();
+        fixture.runBatches(4);
+        assertThat(fixture.gateways[1].getStatus()).containsKey("payment_id_holder");
+        fixture.gatewayMachines.get(2).resume();
+        fixture.runBatches(4);
+
+        expectFailure(
+                "a gateway that can call neither peer, and that only its holder calls, stays bound",
+                () -> assertThat(fixture.gateways[1].getStatus()).doesNotContainKey("payment_id_holder"));
+    }
+
+    /** The holder receives no report, so only its own calls can give it the position. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gatewayOnAnOldDiskIsNotReadyAfterAHandOverAcrossAOneWayCut(boolean isHolderRestarted) {
+        fixture.stopLedger();
+        blockCalls(0, 1);
+        fixture.simulation.runFor(Duration.ofSeconds(3));
+        SimulatedDisk backup = fixture.gatewayMachines.get(0).getDisk().copyDurable();
+        assertThat(fixture.submitPayment(0, fixture.createRequest(payer.signPayment())))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        if (isHolderRestarted) {
+            fixture.restartGateway(1, false);
+            fixture.simulation.runFor(Duration.ofSeconds(2));
+        }
+        fixture.gatewayMachines.get(2).kill();
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+
+        restartFirstGatewayFromBackup(backup);
+    }
+
+    /** Only the calls about positions are dropped. The holder sends {@code FOLLOW} instead of {@code BIND} once it holds the promise. */
+    @Test
+    void handOverAndRecoveryAwaitTheOutboxPosition() {
+        fixture.stopLedger();
+        Cancellable droppedPositions = fixture.dropMethods("gateway.report_outbox_position");
+        blockCalls(0, 1);
+        fixture.simulation.runFor(Duration.ofSeconds(3));
+        SimulatedDisk backup = fixture.gatewayMachines.get(0).getDisk().copyDurable();
+        assertThat(fixture.submitPayment(0, fixture.createRequest(payer.signPayment())))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+        fixture.gatewayMachines.get(2).kill();
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+        boolean[] isPromiseHeld = {false};
+        fixture.simulation
+                .getNetwork()
+                .addObserver(message -> isPromiseHeld[0] |= message.isRequest()
+                        && message.hasMethod(HomeMethods.COPY)
+                        && message.source().equals(fixture.getGateway(1))
+                        && message.destination().equals(fixture.getGateway(0))
+                        && message.decodeRequest(HomeMethods.COPY).purpose() == CopyPurpose.FOLLOW);
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(isPromiseHeld[0]).isFalse();
+        droppedPositions.cancel();
+        fixture.simulation.runUntil(() -> isPromiseHeld[0], Duration.ofSeconds(10));
+
+        droppedPositions = fixture.dropMethods("gateway.report_outbox_position");
+        fixture.gatewayMachines.get(0).kill();
+        fixture.gatewayMachines.get(0).replaceDisk(backup.copyDurable());
+        unblockCalls();
+        fixture.startGateway(0);
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("recovery_state", "copying_payment_ids");
+        droppedPositions.cancel();
+
+        restartFirstGatewayFromBackup(backup);
+    }
+
+    /** Requires that the third gateway is down, and asserts that the first is ready only after its return. */
+    private void restartFirstGatewayFromBackup(SimulatedDisk backup) {
+        fixture.gatewayMachines.get(0).kill();
+        fixture.gatewayMachines.get(0).replaceDisk(backup);
+        unblockCalls();
+        fixture.startLedger();
+        fixture.startGateway(0);
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("recovery_state", "recovered");
+        assertThat(fixture.gateways[0].isReady()).isFalse();
+
+        fixture.startGateway(2);
+        fixture.awaitReady();
+        assertThat(fixture.gateways[0].getStatus()).containsEntry("outbox_repaired", true);
+    }
+
+    private void unblockCalls() {
+        blockedCalls.forEach(Cancellable::cancel);
+        blockedCalls.clear();
+    }
+
     /** Leaves the calls in the other direction, and their responses, intact. */
     private void blockCalls(int caller, int server) {
-        fixture.simulation
+        blockedCalls.add(fixture.simulation
                 .getNetwork()
                 .dropMessages(message -> message.isRequest()
                         && message.source().equals(fixture.getGateway(caller))
-                        && message.destination().equals(fixture.getGateway(server)));
+                        && message.destination().equals(fixture.getGateway(server))));
     }
 
     /** Returns the simulated duration of the graceful stop. */

@@ -4,6 +4,7 @@ import static org.signonce.gateway.replication.MemberStatus.NO_HOLDER;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class HomeReplica {
     private final List<Peer> peers;
     private final PromiseRelay relay;
     private AttachedTable attachedTable = (_, _, callback) -> callback.accept(true);
+    private BiConsumer<Endpoint, Consumer<Boolean>> positionExchange = (_, callback) -> callback.accept(true);
     private State state = State.COPYING;
     private int holder = NO_HOLDER;
 
@@ -83,6 +85,9 @@ final class HomeReplica {
 
         /** The {@link HomeReplica#bindingNumber} of the peer's last relayed cancellation that this process has applied. */
         long cancelledBindingNumber = PromiseRelay.NO_BINDING;
+
+        /** The last {@link HomeReplica#bindingNumber} during which the peer was ready and unbound, and refused to bind itself. */
+        long unreciprocatedBindingNumber = PromiseRelay.NO_BINDING;
 
         long missingFromMillis = Long.MIN_VALUE;
         long lastRequestMillis = Long.MIN_VALUE;
@@ -155,6 +160,7 @@ final class HomeReplica {
         /** Returns whether a promise to this peer would keep this member from deciding with the other, for no benefit. */
         boolean needsCancellation() {
             return !isOtherPeerMissing()
+                    || (holder == member && unreciprocatedBindingNumber == bindingNumber)
                     || ((isMissing() || isBoundToOtherPeer())
                             && peers.stream().anyMatch(other -> other.member != member && other.isConnected()));
         }
@@ -196,6 +202,10 @@ final class HomeReplica {
 
     void attachTable(AttachedTable table) {
         attachedTable = table;
+    }
+
+    void attachPositionExchange(BiConsumer<Endpoint, Consumer<Boolean>> exchange) {
+        positionExchange = exchange;
     }
 
     boolean isReady() {
@@ -362,6 +372,9 @@ final class HomeReplica {
                     store.getTable().contestDisputedKeys();
                     peer.hasPromised = true;
                 }
+                if (purpose == CopyPurpose.BIND && isRefusal(reply)) {
+                    peer.unreciprocatedBindingNumber = sentBindingNumber;
+                }
                 if (purpose == CopyPurpose.CANCEL_PROMISE && bindingNumber == sentBindingNumber) {
                     holder = NO_HOLDER;
                 }
@@ -372,26 +385,47 @@ final class HomeReplica {
         });
     }
 
-    /** Delays a reply that completes a recovery or a hand-over until the attached table is copied too, and drops it if that fails. */
+    /** Returns whether {@code reply} to a {@code BIND} request shows that its server could bind itself, but is in contact with the third. */
+    private static boolean isRefusal(CopyReply reply) {
+        return reply.page().isLast()
+                && reply.status().isReady()
+                && reply.status().holder() == NO_HOLDER;
+    }
+
+    /**
+     * Delays a reply that completes a recovery or a hand-over until the outbox positions are exchanged and the attached table is copied, and
+     * drops it if either fails. The table comes last, because its copy shows that the position is not from a process that has yet to recover.
+     */
     private void requestCopy(Endpoint peer, CopyRequest request, Consumer<CallResult<CopyReply>> callback) {
         boolean isRecovering = request.purpose() == CopyPurpose.RECOVER;
         transport.requestCopy(peer, request, result -> {
             if (result instanceof CallResult.Success<CopyReply>(CopyReply reply)
                     && (reply.givesPromise() || (isRecovering && reply.page().isLast()))) {
-                // In layout 0 the attached table is empty, and a peer of the previous release does not serve it.
-                boolean isOptional = reply.status().seal() == 0;
-                attachedTable.copyFromPeer(
-                        peer,
-                        reply.givesPromise() || reply.holdsPromise(),
-                        isCopied -> callback.accept(
-                                isCopied || isOptional
-                                        ? result
-                                        : new CallResult.Failure<>(
-                                                ErrorCode.UNAVAILABLE, "cannot copy the attached table of " + peer)));
+                positionExchange.accept(peer, isExchanged -> {
+                    if (isExchanged) {
+                        copyAttachedTable(peer, reply, callback);
+                    } else {
+                        callback.accept(new CallResult.Failure<>(
+                                ErrorCode.UNAVAILABLE, "cannot exchange outbox positions with " + peer));
+                    }
+                });
             } else {
                 callback.accept(result);
             }
         });
+    }
+
+    private void copyAttachedTable(Endpoint peer, CopyReply reply, Consumer<CallResult<CopyReply>> callback) {
+        // In layout 0 the attached table is empty, and a peer of the previous release does not serve it.
+        boolean isOptional = reply.status().seal() == 0;
+        attachedTable.copyFromPeer(
+                peer,
+                reply.givesPromise() || reply.holdsPromise(),
+                isCopied -> callback.accept(
+                        isCopied || isOptional
+                                ? new CallResult.Success<>(reply)
+                                : new CallResult.Failure<>(
+                                        ErrorCode.UNAVAILABLE, "cannot copy the attached table of " + peer)));
     }
 
     private void mergeReply(Peer peer, CopyPurpose purpose, CopyReply reply) {

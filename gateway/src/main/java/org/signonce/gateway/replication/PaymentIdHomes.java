@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.replication.HomeMethods.AgreementRequest;
 import org.signonce.gateway.replication.HomeMethods.GatewayStatus;
 import org.signonce.gateway.store.Fingerprints;
+import org.signonce.gateway.store.Outbox;
 import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.gateway.store.PaymentIdStore;
 import org.signonce.protocol.crypto.NetworkId;
@@ -63,6 +64,11 @@ public final class PaymentIdHomes {
     /** Call this in the same task of the event loop as {@link #start}, so that no peer has answered yet. */
     void attachTable(AttachedTable table) {
         replica.attachTable(table);
+    }
+
+    /** Makes each recovery and hand-over exchange the positions of {@code outbox} with the peer. Call this before {@link #start}. */
+    public void attachOutbox(Outbox outbox) {
+        replica.attachPositionExchange(outbox::exchangePositions);
     }
 
     AcquirerGroups getGroups() {

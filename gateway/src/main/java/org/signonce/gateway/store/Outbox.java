@@ -222,6 +222,11 @@ public final class Outbox {
         return rebuilder.hasCopiedAllPeers();
     }
 
+    /** Passes true once this gateway knows the log position of {@code peer}, and has checked its own log for a rollback that the peer can detect. */
+    public void exchangePositions(Endpoint peer, Consumer<Boolean> callback) {
+        rebuilder.exchangePositions(peer, callback);
+    }
+
     public int getEntryCount() {
         return Math.clamp(store.getRecordCount(), 0, Integer.MAX_VALUE);
     }

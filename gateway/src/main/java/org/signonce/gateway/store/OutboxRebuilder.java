@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.signonce.protocol.codec.Codec;
 import org.signonce.protocol.rpc.Access;
 import org.signonce.protocol.rpc.Method;
@@ -71,8 +72,8 @@ final class OutboxRebuilder {
         this.isDiskNew =
                 environment.getStorage().readSnapshot(NEW_DISK_MARKER_NAME).isPresent();
         this.hasDroppedRecords = environment.getStorage().listSnapshots().contains(DAMAGE_MARKER_NAME);
-        this.rollbackDetector =
-                new RollbackDetector(environment, peers, store.getDurablePosition(), this::recordDroppedRecords);
+        this.rollbackDetector = new RollbackDetector(
+                environment, peers, incarnation, store::getDurablePosition, this::recordDroppedRecords);
         peers.forEach(peer -> statesByPeer.put(peer, PeerState.COPYING));
     }
 
@@ -108,8 +109,12 @@ final class OutboxRebuilder {
     /** Lets the peers detect a later rollback of this disk. It must be called periodically. */
     void reportPosition() {
         if (!hasDroppedRecords) {
-            rollbackDetector.reportPosition(store.getDurablePosition());
+            rollbackDetector.reportPosition();
         }
+    }
+
+    void exchangePositions(Endpoint peer, Consumer<Boolean> callback) {
+        rollbackDetector.exchangePositions(peer, callback);
     }
 
     void recordDamage(long newIncarnation) {
@@ -137,7 +142,7 @@ final class OutboxRebuilder {
     }
 
     private void startCopy(Endpoint peer, OutboxCopyRequest request) {
-        rollbackDetector.comparePosition(peer, hasAnswered -> {
+        exchangePositions(peer, hasAnswered -> {
             if (hasAnswered) {
                 statesByPeer.put(peer, PeerState.COPYING);
                 requestPage(peer, request);

@@ -129,6 +129,36 @@ class HomeSimulationTest {
         }
     }
 
+    /** Returns the link sets in which each member can call a peer, and a peer can call it. */
+    static IntStream listLinkSetsWithoutMissingMember() {
+        return listLinkSets().filter(linkSet -> {
+            int forward = linkSet & 7;
+            int backward = linkSet >> 3;
+            return ((forward | backward << 1 | backward >> 2) & 7) == 7
+                    && ((backward | forward << 1 | forward >> 2) & 7) == 7;
+        });
+    }
+
+    /** No promise outlasts the return of the isolated member, so any two members decide once their link works. */
+    @ParameterizedTest
+    @MethodSource("listLinkSetsWithoutMissingMember")
+    void anyTwoMembersDecideAfterAHandOverHasEnded(int linkSet) {
+        fixture = new HomeFixture(linkSet, 1, HomeFixture.LONG_WINDOW).startAll();
+        int[] links = {linkSet};
+        fixture.drop(message -> message.isRequest() && isBlocked(links[0], message));
+        for (int round = 0; round < 9; round++) {
+            links[0] = 9 << (round % 3);
+            fixture.run(4_000);
+            raceSpends();
+            links[0] = linkSet;
+            fixture.run(6_000);
+            links[0] = 9 << (round / 3);
+            fixture.run(4_000);
+
+            assertThat(raceSpends()).as("a member decides in round %d", round).isTrue();
+        }
+    }
+
     /** Bit i is the call from member i to the next one, and bit i + 3 the opposite call. */
     private boolean isBlocked(int linkSet, Message request) {
         List<Endpoint> members =
