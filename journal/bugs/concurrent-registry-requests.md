@@ -47,3 +47,8 @@ A second tester found both on real processes. `RegistryDifferentialTest` has a c
 
 - A request that moved a reference within five minutes of its creation met that creation's reservation, and got 503. A reservation now counts the request's own removal.
 - With the first group down, `max_amount` was no longer enforced. A limit now applies without the home, like a revocation.
+
+## Still open
+
+A reviewer (a model) read two more ways to one reference with two merchants; neither was run. A request that repeats its merchant's reference reserves nothing, but writes it after another request may have moved it.
+And a request with a revocation applies without the home, also if it sets a reference.

@@ -54,7 +54,7 @@ A trace of seed 18 shows 39 of its 41 early failures in the first 600 ms. Most o
 so a hedge to the third gateway waits for it too. Only the backup lanes help, and they take over once the weights have fallen. The test's limits and seed are unchanged.
 
 At `85d18327`, 3 of seeds 1 to 16 failed: seed 1 with a later success of 0.9976, seed 15 with 0.9953, and seed 4 with 0.985 in the lost site. In seed 1 the late taps waited 100 to 150 ms for their payment ID, seconds after the loss.
-Seed 1 is the test's, so that one assertion is now an expected failure, with a floor at the measured value. A change of the draws can make it pass again without any fix.
+Seed 1 is the test's, so that assertion was marked as an expected failure. The next change of the hand-over, `041f781b`, moved the draws and made it pass, so the mark is gone. **That is no fix,** and any change of a gateway can make it fail again.
 
 ## A background slice before a queued task
 

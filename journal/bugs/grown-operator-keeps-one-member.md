@@ -13,6 +13,7 @@ The first fix counted every node in the map. A second tester showed that an oper
 
 **Cost.** A `replication_factor` below 3 no longer saves anything at an operator with three or more nodes. One that has grown to two nodes keeps one member, and with it the risk of a restored disk.
 
-**Not done.** A new node still gets the topology's `settings` and `controller`, and not what an administrator has edited on the other nodes.
+**Not done.** Once shards have more members than the setting, a node that never ran counts again; after a shrink to two nodes, that blocks failovers (read, not run).
+A new node still gets the topology's `settings` and `controller`, and not what an administrator has edited on the other nodes.
 
 **Test.** `ShardPlannerTest.grownOperatorGetsAndKeepsThreeMembers`.

@@ -5,7 +5,6 @@ import static org.signonce.gateway.ThreeSiteFault.END_SECONDS;
 import static org.signonce.gateway.ThreeSiteFault.LOAD_SECONDS;
 import static org.signonce.gateway.ThreeSiteFault.START_SECONDS;
 import static org.signonce.gateway.ThreeSiteFleet.computeSuccessRatio;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.util.Arrays;
 import java.util.List;
@@ -42,14 +41,8 @@ class ThreeSiteFaultTest {
         assertThat(computeSuccessRatio(fleet.listAttempts(START_SECONDS + 1, START_SECONDS + 3).stream()
                         .filter(attempt -> attempt.site() == lostSite)))
                 .isGreaterThanOrEqualTo(0.99);
-        double laterRatio = computeSuccessRatio(fleet.listAttempts(START_SECONDS + 3, LOAD_SECONDS).stream());
-        Runnable laterAssertion = () -> assertThat(laterRatio).isGreaterThanOrEqualTo(0.998);
-        if (fault == ThreeSiteFault.SITE_0_LOST_AND_SURVIVOR_STARVED && SEED == 1) {
-            assertThat(laterRatio).isGreaterThanOrEqualTo(0.9975);
-            expectFailure("a starved survivor of a lost site fails taps seconds after the loss", laterAssertion);
-        } else {
-            laterAssertion.run();
-        }
+        assertThat(computeSuccessRatio(fleet.listAttempts(START_SECONDS + 3, LOAD_SECONDS).stream()))
+                .isGreaterThanOrEqualTo(0.998);
         assertRecovered(fleet);
     }
 
