@@ -68,7 +68,7 @@ async function checkDeferredTapIsNeverShownAsPaid() {
   await expectText(wallet, "#balance", /^42\.00$/);
 }
 
-/** The recovery of a lost phone cannot know its deferred tap, and spends those coins again. */
+/** The recovery of a lost phone cannot know its deferred tap, and sweeps those coins. That accuses nobody. */
 async function checkLostTapIsReported() {
   await till.waitForFunction(() => document.querySelector("#offline-readiness")?.textContent === "");
   await cutTill();
@@ -81,7 +81,7 @@ async function checkLostTapIsReported() {
 
   await till.context().unroute(GATEWAY_URL);
   await expectText(till, "#status", /^Lost 5\.00/);
-  await expectText(till, "#offline-taps li", /^Lost 5\.00: the wallet has spent this money twice/);
+  await expectText(till, "#offline-taps li", /^Lost 5\.00: the wallet has taken the money back/);
   await till.reload();
   await expectText(till, "#last-amount", /^5\.00, lost/);
   await expectText(till, "#offline-summary", /^5\.00 of offline payments is lost\.$/);
