@@ -65,3 +65,8 @@ never stalls. It now requires the order in each of ten trials that took less tha
 
 `FlowControlTest.gatewayBottleneckRecoversWithinTwoSecondsAfterAllGatewaysPause` passed at `85d18327`, and had 0.98993 against 0.99 after the later changes of the gateway. The cause was not traced; that class had already failed for one of eight seeds.
 **It is not fixed.** The assertion is an expected failure, with a floor at the measured value, and the workload and seed are unchanged. Another change of the draws can make it pass without a fix.
+
+## A hedge that passed for a retry
+
+`HttpTerminalTest.waitsForRetryAfterUnlessItIgnoresAdvice` failed twice on an overloaded machine. By reading, the test built its response while the tap ran, and after 150 ms the terminal's hedge looked like a retry.
+It now builds the response first, and gives it to every request that is open by then.

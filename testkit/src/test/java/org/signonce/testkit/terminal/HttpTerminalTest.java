@@ -7,6 +7,7 @@ import static org.signonce.testkit.terminal.TerminalFixture.takeNext;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -129,8 +130,18 @@ class HttpTerminalTest {
     @CsvSource({"false, /v1/reversals", "true, /v1/payments"})
     void waitsForRetryAfterUnlessItIgnoresAdvice(boolean ignoresAdvice, String expectedPath)
             throws InterruptedException {
+        HttpLink.Response overloaded = createError(503, "overloaded", true, Duration.ofSeconds(60));
         submitTap(ignoresAdvice, Duration.ofSeconds(3));
-        respondToNext(createError(503, "overloaded", true, Duration.ofSeconds(60)));
+        Request first = takeNext(requests);
+        fixture.thread.runOnLoop(() -> {
+            // If this response is late, the terminal has sent a hedge, which is no retry.
+            List<Request> openRequests = new ArrayList<>(List.of(first));
+            requests.drainTo(openRequests);
+            for (Request request : openRequests) {
+                request.link().isBusy = false;
+                request.callback().accept(overloaded);
+            }
+        });
 
         assertThat(takeNext(requests).path()).isEqualTo(expectedPath);
     }
