@@ -70,3 +70,8 @@ never stalls. It now requires the order in each of ten trials that took less tha
 
 `HttpTerminalTest.waitsForRetryAfterUnlessItIgnoresAdvice` failed twice on an overloaded machine. By reading, the test built its response while the tap ran, and after 150 ms the terminal's hedge looked like a retry.
 It now builds the response first, and gives it to every request that is open by then.
+
+## A dilution attack without an accepted claim (open)
+
+`AdversarySystemTest.paysTheMerchantFirstWhenOwnersDiluteItsClaims` failed once beside a second test suite: no gateway accepted a claim, so the attack had not happened. The checker found no violation. The cause is unknown.
+The attack's one burst races with the conviction of its operator, which is the suspect. The test is unchanged.

@@ -13,3 +13,10 @@
 
 The two good runs show no cost beyond the noise. **The first run collapsed,** and five failed taps returned late. Its host withheld little CPU time, and its logs were not kept. Release 0.5.0 has
 collapsed at this rate before, so three runs neither show nor exclude a regression.
+
+Five more alternating pairs, with `ee0ec397`, had no collapse:
+
+| Code | Success | p99 in ms | Server CPU for each tap, in µs |
+|---|---|---|---|
+| 0.5.0 | 1 in four runs; 0.9992 with five late returns in one, on a busy host | 55 to 62, and 181 in that run | 362 to 394, median 369 |
+| `ee0ec397` | 1 in all five | 52 to 61 | 357 to 385, median 368 |
