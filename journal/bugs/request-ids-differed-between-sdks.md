@@ -12,12 +12,17 @@ that was pending at the upgrade was paid beside an upgraded copy's. Both are lik
 
 **Rejected.** Registering a second, unsigned spend under the other nonce. The other copy would report the request as failed although it was paid, and the ledger would store every transfer twice.
 
-**What remains.**
+**Second fix: the ledger decides.** The lookups left three races: copies in different SDKs that both signed before either had registered, a browser that cannot compute Java's nonce, and two fundings that both read before either arrived.
+Every signer can compute TypeScript's nonce, so that is the request's *shared ID*, from rules version 6:
 
-- Copies in different SDKs each pay an ID if the second signs before the first is registered, or while the ledger does not answer it. Nothing repeats that lookup. A registration that names both nonces would close this, with a new ledger operation.
-- Without the seed, Java's nonce cannot be computed. So a browser does not find the Java SDK's IDs. The same registration would close this too.
-- Two fundings of one ID both apply if neither is on the ledger when the other copy reads. Their terms differ, and a rule that the nonce alone decides would refuse other programs' fundings.
+- Java stores it with a pending transfer, and registers the spend under both IDs in one operation. The first spend is then found under either. TypeScript's registration is unchanged, so its release 0.5.0 is covered too.
+- A funding is wrapped with the shared ID when it is submitted. The ledger runs the inner operation under its own ID, so its locks, batch entries and stored form are unchanged, and older copies still find it.
 
-**Cost.** One more ledger query for each new `send`, concurrent with its other reads, and one for each `fund` with an ID. Java signs a few more hashes for each call.
+Rejected: letting the nonce alone decide a funding, which would refuse other programs' fundings; and registering a funding before it is submitted, which blocks the ID if that copy is lost in between.
+
+**What remains.** Both need rules version 6. A transfer that Java 0.5.0 has signed has no shared ID, and no wallet of 0.5.0 wraps a funding. A browser that comes second to a Java funding locks nothing, but cannot name that lock.
+
+**Cost.** One more ledger query for each new `send`, concurrent with its other reads, and one for each `fund` with an ID. Java signs a few more hashes for each call. The ledger stores a Java transfer twice, and one more record for a funding with an ID. A process asks for the rules version until it is 6. Taps are unaffected.
 
 **Tests.** `RequestIdTest` and `wallet-request-ids.test.ts` repeat each operation that takes an ID from the same process, after a restart, after a restore and from an open copy. Both SDKs check `sdk/request-nonces.json`.
+`RegisteredTransferTest` and `FundingRequestTest` compare the ledger with a model through restarts.

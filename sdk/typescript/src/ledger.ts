@@ -60,6 +60,7 @@ const REGISTRATION_RULES_VERSION = 5n;
 const OWNER_ORDER_RULES_VERSION = 5n;
 
 const LOCK_RESTRICTION_RULES_VERSION = 6n;
+const FUND_REQUEST_RULES_VERSION = 6n;
 const OWNER_ORDER_KINDS: readonly Operation["kind"][] = [
   "setRecoveryKey",
   "recoverOwner",
@@ -118,6 +119,7 @@ export type Operation =
   | { kind: "issue"; account: Hex; amount: bigint }
   | { kind: "transfer"; payee: Hex; amount: bigint }
   | { kind: "fund"; locks: readonly { terms: LockTerms; amount: bigint }[] }
+  | { kind: "fundRequest"; sharedId: Spend["paymentId"]; locks: readonly { terms: LockTerms; amount: bigint }[] }
   | { kind: "redeem"; reference: string; amount: bigint }
   | { kind: "reclaim"; committeeId: number; lockId: Hex }
   | { kind: "reverse"; spend: Spend }
@@ -170,10 +172,11 @@ const supplyChangeCodec = struct({
   reference: optional(bankReferenceCodec),
 });
 export type SupplyChange = ReturnType<typeof supplyChangeCodec.read>;
+const lockOrdersCodec = list(struct({ terms: lockTermsCodec, amount: amountCodec }), MAX_FUNDED_LOCKS);
 const operationCodec = union<Operation>({
   issue: [1, struct({ account: keyCodec, amount: amountCodec })],
   transfer: [2, struct({ payee: keyCodec, amount: amountCodec })],
-  fund: [3, struct({ locks: list(struct({ terms: lockTermsCodec, amount: amountCodec }), MAX_FUNDED_LOCKS) })],
+  fund: [3, struct({ locks: lockOrdersCodec })],
   reclaim: [4, struct({ committeeId: committeeIdCodec, lockId: hashCodec })],
   reverse: [5, struct({ spend: spendCodec })],
   registerReversalKey: [9, struct({ key: keyCodec })],
@@ -181,6 +184,7 @@ const operationCodec = union<Operation>({
   moveReturns: [19, struct({ committeeId: committeeIdCodec, payee: payeeCodec, amount: amountCodec })],
   redeem: [21, struct({ reference: bankReferenceCodec, amount: amountCodec })],
   registerTransfer: [39, struct({ spend: spendCodec, provenLock: provenLockCodec })],
+  fundRequest: [41, struct({ sharedId: paymentIdCodec, locks: lockOrdersCodec })],
   setRecoveryKey: [48, struct({ owner: keyCodec, recoveryKey: keyCodec, signerLock: optional(provenLockCodec) })],
   recoverOwner: [49, struct({ owner: keyCodec, newOwner: keyCodec })],
   setComplianceKey: [50, struct({ key: keyCodec })],
@@ -459,6 +463,7 @@ function validateKeys(operation: Operation): Operation {
     case "registerReversalKey":
       return { ...operation, key: validatePublicKey(operation.key) };
     case "fund":
+    case "fundRequest":
       return {
         ...operation,
         locks: operation.locks.map(({ terms, amount }) => ({
@@ -505,7 +510,8 @@ export class Ledger {
   readonly #network: Network;
   readonly #transport: Transport;
   readonly #timeoutMillis: number;
-  #hasLockRestrictions = false;
+  /** The newest rules version that each partition has reported. */
+  readonly #rulesVersionByPartition = new Map<Endpoint, bigint>();
 
   constructor(network: Network, options: LedgerOptions & ReaderOptions = {}) {
     this.#network = network;
@@ -614,10 +620,13 @@ export class Ledger {
   /** Returns the heights of the owner's locks that the ledger recalls, or `undefined`. Rules before version 6 have none. */
   async getLockRestriction(owner: Hex): Promise<LockRestriction | undefined> {
     const partition = this.#network.getAccountPartition(owner);
-    this.#hasLockRestrictions ||=
-      (await this.#call(partition, METHODS.getPolicy, undefined)).rulesVersion >= LOCK_RESTRICTION_RULES_VERSION;
-    if (!this.#hasLockRestrictions) return undefined;
+    if (!(await this.#hasRulesVersion(partition, LOCK_RESTRICTION_RULES_VERSION))) return undefined;
     return (await this.#call(partition, METHODS.getLockRestrictions, [owner]))[0]?.restriction;
+  }
+
+  /** Returns whether the partition of the account runs the operation `fundRequest`. */
+  supportsFundRequests(account: Hex): Promise<boolean> {
+    return this.#hasRulesVersion(this.#network.getAccountPartition(account), FUND_REQUEST_RULES_VERSION);
   }
 
   /** Returns `undefined` if the lock does not exist yet. */
@@ -731,6 +740,13 @@ export class Ledger {
 
   close(): void {
     this.#transport.close();
+  }
+
+  async #hasRulesVersion(partition: Endpoint, minVersion: bigint): Promise<boolean> {
+    if ((this.#rulesVersionByPartition.get(partition) ?? 0n) >= minVersion) return true;
+    const { rulesVersion } = await this.#call(partition, METHODS.getPolicy, undefined);
+    this.#rulesVersionByPartition.set(partition, rulesVersion);
+    return rulesVersion >= minVersion;
   }
 
   #routeOperation({ signer, operation }: OperationBody): Endpoint {

@@ -66,9 +66,13 @@ export class LockFunder {
           );
         }
         const outcome = await this.#submitFunding(funding);
+        const firstLockId =
+          outcome === "already_registered" ? await this.#findFirstLockId(requestKey, amount) : undefined;
         await (requestId === undefined
           ? state.write(deleteAmountRequest(network.networkId, state, funding))
           : markAnswered(state, requestKey));
+        if (firstLockId !== undefined) return firstLockId;
+        if (outcome === "reference_reused") throw createReuseError(requestKey);
         if (outcome === "unauthorized")
           requireUnrestricted(await this.context.ledger.getRestriction(this.context.owner));
         requireApplied(outcome, amount);
@@ -181,6 +185,29 @@ export class LockFunder {
     return this.#computeLockId({ body });
   }
 
+  /** Returns the lock that another copy of the wallet has created for a request whose own funding came second. */
+  async #findFirstLockId(requestKey: string, amount: bigint): Promise<Hex> {
+    await this.earlier.fundings.readCurrentFundings();
+    const lockId = await this.#findEarlierLockId(requestKey, await this.earlier.selectNonce(requestKey), amount);
+    if (lockId !== undefined) return lockId;
+    throw new WalletError(
+      "payment_id_reused",
+      `another copy of the wallet has locked amount=${amount} for ${requestKey}, under a nonce that this signer cannot derive`,
+    );
+  }
+
+  /** Lets the ledger run only the first funding of a request with an ID. */
+  async #addSharedId(funding: SignedOperation): Promise<SignedOperation> {
+    const { context } = this;
+    const { nonce, operation } = funding.body;
+    const [requestKey] =
+      [...context.state.requests.entries].find(([, request]) => request.funding?.signature === funding.signature) ?? [];
+    if (requestKey === undefined || requestKey === createAmountKey(sumFunding(funding))) return funding;
+    if (operation.kind !== "fund" || !(await context.ledger.supportsFundRequests(context.owner))) return funding;
+    const sharedId = { terminalId: 0n, nonce: await this.earlier.deriveNonce(requestKey) };
+    return context.signOperation({ kind: "fundRequest", sharedId, locks: operation.locks }, nonce);
+  }
+
   #getMaxAmount(): bigint {
     return this.context.maxLockAmount * BigInt(MAX_FUNDED_LOCKS);
   }
@@ -231,7 +258,7 @@ export class LockFunder {
     const lockId = this.#computeLockId(funding);
     // The tables also hold what the store has failed to write.
     await state.awaitDurability();
-    const { outcome } = await ledger.submitOperation(funding);
+    const { outcome } = await ledger.submitOperation(await this.#addSharedId(funding));
     if (!state.fundings.entries.has(lockId)) return outcome;
     const { available } = state.getSummary();
     const lockIds = listFundedLocks(networkId, funding).map((lock) => computeLockId(networkId, lock));

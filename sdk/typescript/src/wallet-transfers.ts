@@ -159,7 +159,8 @@ export class TransferSender {
     const nonce = this.earlier.deriveJavaNonces(requestKey).requestNonce;
     if (nonce === undefined) return undefined;
     const query = { owner, paymentId: { terminalId: 0n, nonce } };
-    return (await ledger.getRegisteredTransfer(query, REGISTRATION_TIMEOUT_MILLIS).catch(ignoreCallError)) && nonce;
+    return (await ledger.getRegisteredTransfer(query, REGISTRATION_TIMEOUT_MILLIS).catch(ignoreCallError))?.paymentId
+      .nonce;
   }
 
   async #repeatTransfer(spend: Spend, wasAnswered: boolean): Promise<TransferOutcome> {

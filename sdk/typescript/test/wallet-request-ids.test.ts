@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
-import { decode, type Hex } from "../src/codec.js";
+import { decode, encode, type Hex, list } from "../src/codec.js";
 import { computeOperationId, type Funding, type SupplyChange, signedOperationCodec } from "../src/ledger.js";
 import { computeSpendId, type Payment } from "../src/objects.js";
 import { SigningKey } from "../src/signer.js";
@@ -17,6 +17,7 @@ import type { WalletState } from "../src/wallet-state.js";
 import { createDirectory, failCall } from "./fixtures.js";
 import {
   createInvoice,
+  createReceipt,
   createWallet,
   EMPTY_ACCOUNT,
   GET_ACCOUNT_DETAILS,
@@ -27,7 +28,7 @@ import {
   SUBMIT_OPERATIONS,
 } from "./wallet-fixtures.js";
 
-const GET_REDEMPTION = 605;
+const [GET_POLICY, GET_REDEMPTION, GET_LOCK_RESTRICTIONS] = [325, 605, 761];
 const REQUEST = { requestId: "order-1" };
 const INVOICE = createInvoice(100n);
 const { networkId, ledgerKey: RECIPIENT } = NETWORK;
@@ -154,6 +155,44 @@ for (const name of ["send", "fund"]) {
     assert.deepEqual(countEffects(), firstEffects);
   });
 }
+
+test("a funding that comes second returns the lock of the first", async (context) => {
+  const { wallet, transport, restoreWallet, countEffects } = await createNetwork(context);
+  const copy = await restoreWallet();
+  const runOperation = transport.handlers[SUBMIT_OPERATIONS] as (submission: Uint8Array) => unknown;
+  const readPolicy = transport.handlers[GET_POLICY] as () => object;
+  const firstIdByRequest = new Map<Hex, Hex>();
+  transport.handlers[SUBMIT_OPERATIONS] = () => Promise.reject(new CallError("UNAVAILABLE", "outage"));
+  await assert.rejects(copy.fund(100n, REQUEST), CallError);
+  transport.handlers[GET_POLICY] = () => ({ ...readPolicy(), rulesVersion: 6n });
+  transport.handlers[GET_LOCK_RESTRICTIONS] = () => [];
+  transport.handlers[SUBMIT_OPERATIONS] = (submission: Uint8Array) => {
+    const { body, signature } = decode(signedOperationCodec, submission.subarray(1));
+    if (body.operation.kind !== "fundRequest") return runOperation(submission);
+    const funding = { ...body, operation: { kind: "fund", locks: body.operation.locks } } as const;
+    const operationId = computeOperationId(networkId, funding);
+    const firstId = firstIdByRequest.get(body.operation.sharedId.nonce) ?? operationId;
+    firstIdByRequest.set(body.operation.sharedId.nonce, firstId);
+    if (firstId !== operationId) return createReceipt(submission, "already_registered", 43);
+    runOperation(encode(list(signedOperationCodec), [{ body: funding, signature }]));
+    return createReceipt(submission, "applied", 1);
+  };
+  // Under the nonce of the Java SDK, the first funding differs from the copy's.
+  const javaNonce = context.mock.method(
+    EarlierTransfers.prototype,
+    "selectNonce",
+    async function (this: EarlierTransfers, key: string) {
+      return this.deriveJavaNonces(key).requestNonce as Hex;
+    },
+  );
+  const firstLockId = await wallet.fund(100n, REQUEST);
+  javaNonce.mock.restore();
+  const firstEffects = countEffects();
+
+  assert.equal(await copy.fund(100n, REQUEST), firstLockId);
+  assert.equal(await copy.fund(100n, REQUEST), firstLockId);
+  assert.deepEqual(countEffects(), firstEffects);
+});
 
 test("the nonces of a request match the vectors of the Java SDK", async () => {
   const vectors = JSON.parse(readFileSync(new URL("../../../request-nonces.json", import.meta.url), "utf8"));

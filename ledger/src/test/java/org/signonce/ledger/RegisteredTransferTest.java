@@ -58,6 +58,34 @@ class RegisteredTransferTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void firstSpendOfEachRequestStaysUnderBothOfItsPaymentIds(long seed) {
+        Random random = new Random(seed);
+        OwnedLock lock = locks.getFirst();
+        Map<Integer, Spend> model = new HashMap<>();
+        for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
+            if (random.nextInt(40) == 0) {
+                ledger.restartAll();
+            }
+            int request = random.nextInt(PAYMENT_ID_COUNT);
+            boolean hasOwnId = random.nextBoolean();
+            Spend spend = createTransfer(lock, random.nextInt(3), hasOwnId ? PAYMENT_ID_COUNT + request : request);
+            var sharedId = new PaymentId(0, 0, request);
+            Spend first = model.computeIfAbsent(request, _ -> spend);
+
+            Decision decision = ledger.submit(
+                    new Operation.RegisterTransfer(spend, proveLock(lock), hasOwnId ? sharedId : null),
+                    lock.ownerKey());
+
+            assertThat(decision.outcome())
+                    .isEqualTo(first.equals(spend) ? Outcome.APPLIED : Outcome.ALREADY_REGISTERED);
+            assertThat(List.of(spend.paymentId(), sharedId))
+                    .map(paymentId -> findTransfer(new RegisteredTransferQuery(spend.owner(), paymentId)))
+                    .containsOnly(first);
+        }
+    }
+
     @Test
     void onlyAnOwnerWithAProvenLockRegisters() {
         OwnedLock own = locks.getFirst();

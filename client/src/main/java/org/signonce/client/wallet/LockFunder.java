@@ -15,6 +15,8 @@ import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.rpc.CallFailedException;
 
 /** A wallet's signed ledger operations: funding locks from its account and its returns, and reclaiming them. */
 final class LockFunder {
@@ -29,7 +31,12 @@ final class LockFunder {
 
     private final NetworkParameters parameters;
 
-    LockFunder(WalletContext context) {
+    private final FundingRestorer earlierFundings;
+    private final SharedIdSupport sharedIds;
+
+    LockFunder(WalletContext context, FundingRestorer earlierFundings, SharedIdSupport sharedIds) {
+        this.earlierFundings = earlierFundings;
+        this.sharedIds = sharedIds;
         this.ledger = context.ledger();
         this.store = context.store();
         this.state = store.state;
@@ -118,7 +125,14 @@ final class LockFunder {
     }
 
     private CompletableFuture<Lock> completeFunding(SignedOperation funding) {
-        return store.awaitDurable().thenCompose(_ -> submitFunding(funding)).thenApply(outcome -> {
+        return store.awaitDurable().thenCompose(_ -> submitFunding(funding)).thenCompose(outcome -> {
+            if (outcome == Outcome.REFERENCE_REUSED) {
+                throw RequestTable.createReuseError(
+                        state.requests.findKey(funding).orElse("the request ID"));
+            }
+            if (outcome == Outcome.ALREADY_REGISTERED) {
+                return findFirstLock(funding);
+            }
             if (outcome.isRefusal()) {
                 throw new WalletException(
                         outcome == Outcome.INSUFFICIENT_FUNDS
@@ -130,8 +144,40 @@ final class LockFunder {
                                 : "the ledger refused to lock amount=%d: %s"
                                         .formatted(sumLocks(funding), outcome.getExternalName()));
             }
-            return getLock(funding);
+            return CompletableFuture.completedFuture(getLock(funding));
         });
+    }
+
+    /** Returns the lock that another copy of the wallet has created for the request of {@code funding}. */
+    private CompletableFuture<Lock> findFirstLock(SignedOperation funding) {
+        var nonces = new RequestNonces(state.networkId, key);
+        return earlierFundings
+                .readCurrentFundings()
+                .thenApply(
+                        _ -> state.requests
+                                .findKey(funding)
+                                .flatMap(requestKey -> earlierFundings.repeatFunding(
+                                        requestKey,
+                                        nonces.selectOperationNonce(requestKey, store.history),
+                                        sumLocks(funding)))
+                                .orElseThrow(
+                                        () -> new CallFailedException(
+                                                ErrorCode.UNAVAILABLE,
+                                                "another copy of the wallet has funded this request ID, and the ledger has not listed that funding; repeat the call")));
+    }
+
+    /** Lets the ledger run only the first funding of a request with an ID. */
+    private CompletableFuture<SignedOperation> addSharedId(SignedOperation funding) {
+        String requestKey = state.requests.findKey(funding).orElse(null);
+        if (requestKey == null || !(funding.operation() instanceof Operation.FundLocks orders)) {
+            return CompletableFuture.completedFuture(funding);
+        }
+        var request = new Operation.FundRequest(
+                new RequestNonces(state.networkId, key).deriveTypeScriptPaymentId(requestKey), orders);
+        return sharedIds
+                .checkSupport()
+                .thenApply(isSupported ->
+                        isSupported ? SignedOperation.sign(state.networkId, request, funding.nonce(), key) : funding);
     }
 
     CompletableFuture<List<Outcome>> resubmitFundings() {
@@ -158,7 +204,8 @@ final class LockFunder {
     }
 
     private CompletableFuture<Outcome> submitFunding(SignedOperation funding) {
-        return Futures.<Decision>call(callback -> ledger.submitOperation(funding, callback))
+        return addSharedId(funding)
+                .thenCompose(signed -> Futures.<Decision>call(callback -> ledger.submitOperation(signed, callback)))
                 .thenApply(decision -> {
                     if (state.fundings.remove(funding.id()) != null
                             && !decision.outcome().isRefusal()) {

@@ -2,6 +2,7 @@ package org.signonce.client.wallet;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.ledger.HoldState;
 import org.signonce.protocol.codec.ByteReader;
@@ -37,6 +38,10 @@ final class OpenSpend implements Encodable {
     /** Whether a gateway has accepted this transfer. */
     boolean isAccepted;
 
+    /** The ID that the TypeScript SDK gives the request of this transfer, if that differs from the spend's. */
+    @Nullable
+    PaymentId sharedId;
+
     /** Whether a refresh has found that this spend did not settle. It is not stored. */
     boolean hasFailed;
 
@@ -58,13 +63,14 @@ final class OpenSpend implements Encodable {
                 SigningTime.readFrom(reader),
                 version >= 7 ? reader.readVarint() : 0);
         open.isAccepted = version >= 8 && reader.readBoolean();
+        open.sharedId = version >= 8 ? reader.readOptional(PaymentId::readFrom) : null;
         return open;
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.write(spend).writeVarint(KINDS.indexOf(kind)).write(signingTime).writeVarint(consentEndMillis);
-        writer.writeBoolean(isAccepted);
+        writer.writeBoolean(isAccepted).writeOptional(sharedId);
     }
 
     /**

@@ -51,13 +51,8 @@ record RequestIndex(WalletStore store, SpendSigner signer) {
                 .or(() -> findSignedSpend(signer.getRequestNonces().deriveTypeScriptPaymentId(requestKey)));
     }
 
-    /** A funding with this nonce is the record of its own request. */
     long selectOperationNonce(String requestKey) {
-        long otherNonce =
-                signer.getRequestNonces().deriveTypeScriptPaymentId(requestKey).nonceHigh();
-        return store.history.findFunding(otherNonce).isPresent()
-                ? otherNonce
-                : signer.getRequestNonces().derivePaymentId(requestKey).nonceHigh();
+        return signer.getRequestNonces().selectOperationNonce(requestKey, store.history);
     }
 
     private Optional<CompletableFuture<Spend>> findSignedSpend(PaymentId paymentId) {

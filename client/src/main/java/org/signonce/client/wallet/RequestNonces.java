@@ -21,6 +21,14 @@ record RequestNonces(NetworkId networkId, SigningKey key) {
         return new PaymentId(0, nonce.word0(), nonce.word1());
     }
 
+    /** A funding with this nonce is the record of its own request. */
+    long selectOperationNonce(String requestKey, HistoryLog history) {
+        long otherNonce = deriveTypeScriptPaymentId(requestKey).nonceHigh();
+        return history.findFunding(otherNonce).isPresent()
+                ? otherNonce
+                : derivePaymentId(requestKey).nonceHigh();
+    }
+
     /** Returns the ID that the TypeScript SDK gives the request. A key that it lacks, such as a payout's, has its {@link #derivePaymentId}. */
     PaymentId deriveTypeScriptPaymentId(String requestKey) {
         String sharedKey = RequestTable.findSharedKey(requestKey);

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -102,6 +103,15 @@ final class RequestTable implements Encodable {
     @Nullable
     Request findRequest(String key) {
         return requestsByKey.get(key);
+    }
+
+    /** Returns the key of the request with an ID that has signed {@code funding}. */
+    Optional<String> findKey(SignedOperation funding) {
+        return requestsByKey.reversed().entrySet().stream()
+                .filter(entry -> entry.getValue().funding().id().equals(funding.id()))
+                .map(Map.Entry::getKey)
+                .filter(key -> !key.startsWith(AMOUNT_KEY_PREFIX))
+                .findFirst();
     }
 
     void addRequest(String key, Request request) {

@@ -2,6 +2,7 @@ package org.signonce.client.wallet;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
 import org.signonce.protocol.Payment;
@@ -25,12 +26,17 @@ final class SpendSigner {
 
     /** Logs a spend that a terminal submits. {@code consentEndMillis} is 0 for an online tap. */
     Spend createPayment(List<Input> inputs, Payee payee, PaymentId paymentId, long consentEndMillis) {
-        return createSpend(inputs, payee, paymentId, OpenSpend.Kind.PAYMENT, consentEndMillis);
+        return createSpend(inputs, payee, paymentId, OpenSpend.Kind.PAYMENT, consentEndMillis, null);
     }
 
     /** Logs a spend that the wallet submits. */
     Spend createTransfer(List<Input> inputs, Payee payee, PaymentId paymentId) {
-        return createSpend(inputs, payee, paymentId, OpenSpend.Kind.TRANSFER, 0);
+        return createTransfer(inputs, payee, paymentId, null);
+    }
+
+    /** See {@link OpenSpend#sharedId}. */
+    Spend createTransfer(List<Input> inputs, Payee payee, PaymentId paymentId, @Nullable PaymentId sharedId) {
+        return createSpend(inputs, payee, paymentId, OpenSpend.Kind.TRANSFER, 0, sharedId);
     }
 
     PaymentId createPaymentId() {
@@ -64,13 +70,20 @@ final class SpendSigner {
     }
 
     private Spend createSpend(
-            List<Input> inputs, Payee payee, PaymentId paymentId, OpenSpend.Kind kind, long consentEndMillis) {
+            List<Input> inputs,
+            Payee payee,
+            PaymentId paymentId,
+            OpenSpend.Kind kind,
+            long consentEndMillis,
+            @Nullable PaymentId sharedId) {
         WalletState state = store.state;
         int committeeId = state.getLock(inputs.getFirst()).lock.committeeId();
         Spend spend = new Spend(state.networkId, state.owner, committeeId, inputs, payee, paymentId);
         var time =
                 new SigningTime(store.clock.estimateSigningTimeMillis(environment), environment.getMonotonicMillis());
-        store.appendSpend(new OpenSpend(spend, kind, time, consentEndMillis));
+        var open = new OpenSpend(spend, kind, time, consentEndMillis);
+        open.sharedId = paymentId.equals(sharedId) ? null : sharedId;
+        store.appendSpend(open);
         return spend;
     }
 }

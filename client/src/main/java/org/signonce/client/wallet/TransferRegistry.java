@@ -34,11 +34,13 @@ final class TransferRegistry {
 
     private final WalletContext context;
     private final TransferRestorer restorer;
+    private final SharedIdSupport sharedIds;
     private final boolean isOptional;
-    private final List<SignedOperation> queuedOperations = new ArrayList<>();
+    private final List<Operation.RegisterTransfer> queuedOperations = new ArrayList<>();
     private CompletableFuture<List<Registration>> nextSubmission = CompletableFuture.completedFuture(List.of());
 
-    TransferRegistry(WalletContext context, TransferRestorer restorer, boolean isOptional) {
+    TransferRegistry(WalletContext context, TransferRestorer restorer, SharedIdSupport sharedIds, boolean isOptional) {
+        this.sharedIds = sharedIds;
         this.isOptional = isOptional;
         this.context = context;
         this.restorer = restorer;
@@ -49,11 +51,12 @@ final class TransferRegistry {
         return isOptional;
     }
 
-    /** Never fails, and completes with false if the ledger does not answer promptly. */
+    /** Completes with whether a spend with {@code paymentId} is registered under it. Never fails, and completes with false if the ledger does not answer promptly. */
     CompletableFuture<Boolean> isRegistered(PaymentId paymentId) {
         var query = new RegisteredTransferQuery(context.store().state.owner, paymentId);
         return Futures.<CallResult<Spend>>capture(callback -> context.ledger().getRegisteredTransfer(query, callback))
-                .thenApply(result -> result instanceof CallResult.Success<Spend>)
+                .thenApply(result -> result instanceof CallResult.Success<Spend>(Spend spend)
+                        && spend.paymentId().equals(paymentId))
                 .applyToEither(
                         Futures.delay(context.environment(), TIMEOUT).thenApply(_ -> false), Function.identity());
     }
@@ -64,9 +67,9 @@ final class TransferRegistry {
         if (index == 0) {
             nextSubmission = Futures.delay(context.environment(), Duration.ZERO).thenCompose(_ -> submitQueued());
         }
-        var operation =
-                new Operation.RegisterTransfer(payment.spend(), payment.locks().getFirst());
-        queuedOperations.add(SignedOperation.sign(context.store().state.networkId, operation, 0, context.key()));
+        OpenSpend open = context.store().state.openSpends.get(payment.spend().paymentId());
+        queuedOperations.add(new Operation.RegisterTransfer(
+                payment.spend(), payment.locks().getFirst(), open == null ? null : open.sharedId));
         return nextSubmission.thenApply(registrations -> registrations.get(index));
     }
 
@@ -122,11 +125,12 @@ final class TransferRegistry {
     }
 
     private CompletableFuture<List<Registration>> submitQueued() {
-        List<SignedOperation> operations = List.copyOf(queuedOperations);
+        List<Operation.RegisterTransfer> operations = List.copyOf(queuedOperations);
         queuedOperations.clear();
         List<Registration> undecided = Collections.nCopies(operations.size(), Registration.UNDECIDED);
-        CompletableFuture<List<Registration>> answer = Futures.<List<Decision>>call(
-                        callback -> context.ledger().submitOperations(operations, callback))
+        CompletableFuture<List<Registration>> answer = signOperations(operations)
+                .thenCompose(signed -> Futures.<List<Decision>>call(
+                        callback -> context.ledger().submitOperations(signed, callback)))
                 .thenApply(decisions ->
                         decisions.stream().map(TransferRegistry::mapDecision).toList())
                 .exceptionally(_ -> undecided);
@@ -135,6 +139,17 @@ final class TransferRegistry {
                 ? answer.applyToEither(
                         Futures.delay(context.environment(), TIMEOUT).thenApply(_ -> undecided), Function.identity())
                 : answer;
+    }
+
+    private CompletableFuture<List<SignedOperation>> signOperations(List<Operation.RegisterTransfer> operations) {
+        CompletableFuture<Boolean> support = operations.stream().anyMatch(operation -> operation.sharedId() != null)
+                ? sharedIds.checkSupport()
+                : CompletableFuture.completedFuture(false);
+        return support.thenApply(isSupported -> operations.stream()
+                .map(operation ->
+                        isSupported ? operation : new Operation.RegisterTransfer(operation.spend(), operation.lock()))
+                .map(operation -> SignedOperation.sign(context.store().state.networkId, operation, 0, context.key()))
+                .toList());
     }
 
     private static Registration mapDecision(Decision decision) {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payee;
@@ -66,6 +67,7 @@ final class TransferService {
                                 inputs,
                                 recipient,
                                 signer.createMaintenanceId(),
+                                null,
                                 committeeId,
                                 store.clock.ledgerTimeMillis()))
                         .map(spend -> sender.send(spend).thenApply(outcome -> Transfer.of(spend, outcome)))
@@ -111,6 +113,7 @@ final class TransferService {
                                                     funds.selectInputs(amount),
                                                     recipient,
                                                     paymentId,
+                                                    signer.getRequestNonces().deriveTypeScriptPaymentId(requestKey),
                                                     committeeId,
                                                     timeMillis);
                                             return awaitTransfer(spend, sender.send(spend));
@@ -138,13 +141,18 @@ final class TransferService {
     }
 
     private Spend createTransfer(
-            List<Input> inputs, PublicKey recipient, PaymentId paymentId, int committeeId, long timeMillis) {
+            List<Input> inputs,
+            PublicKey recipient,
+            PaymentId paymentId,
+            @Nullable PaymentId sharedId,
+            int committeeId,
+            long timeMillis) {
         // A receiver accepts the spend only before this limit, which bounds an estimate of the time.
         long limitMillis = state.getLock(inputs.getFirst()).lock.fallbackTimeMillis()
                 - schedule.parameters().acceptMarginMillis();
         Payee payee =
                 new Payee.NewLock(schedule.createTerms(recipient, committeeId, Math.min(timeMillis, limitMillis)));
-        return signer.createTransfer(inputs, payee, paymentId);
+        return signer.createTransfer(inputs, payee, paymentId, sharedId);
     }
 
     private CompletableFuture<Transfer> awaitTransfer(Spend spend, CompletableFuture<PaymentOutcome> submission) {

@@ -65,11 +65,12 @@ public final class WalletAgent {
         var timer = new OverdueTimer(environment, store, config.releaseDelay(), parameters.batchIntervalMillis());
         var poller = new CommitteePoller(environment, directory, key, store, committees);
         var router = new GatewayRouter(environment, directory, null);
-        funder = new LockFunder(context);
-        finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
         earlierFundings = new FundingRestorer(context);
+        var sharedIds = new SharedIdSupport(context);
+        funder = new LockFunder(context, earlierFundings, sharedIds);
+        finder = new CommitteeFinder(state, committees, poller, config.preferredCommitteeId());
         refresher = new WalletRefresher(context, timer, poller, funder, finder, earlierFundings);
-        var registry = new TransferRegistry(context, refresher.getRestorer(), config.isOnlyCopy());
+        var registry = new TransferRegistry(context, refresher.getRestorer(), sharedIds, config.isOnlyCopy());
         var sender = new TransferSender(context, router, signer, registry);
         var recovery = new RangeRecovery(context, timer, router);
         restoreBarrier = new RestoreBarrier(context, refresher, recovery);

@@ -219,6 +219,7 @@ final class SubmissionVerifier {
                     Operation.SetLockLimit _,
                     Operation.Transfer _,
                     Operation.FundLocks _,
+                    Operation.FundRequest _,
                     Operation.Reclaim _,
                     Operation.CollectReturns _,
                     Operation.MoveReturns _,

@@ -176,6 +176,10 @@ public final class PartitionState {
      * once, so those wait until the registrations of the last earlier batch are applied.
      */
     public boolean awaitsRules(Operation operation) {
+        if (operation instanceof Operation.FundRequest
+                || (operation instanceof Operation.RegisterTransfer registration && registration.sharedId() != null)) {
+            return !data.batch().isVersion6();
+        }
         if (operation instanceof Operation.BankOperation
                 || operation instanceof Operation.SetLockLimit
                 || operation instanceof Operation.OperatorKeyChange

@@ -21,6 +21,7 @@ import org.signonce.ledger.state.data.RegisteredTransfers;
 import org.signonce.ledger.state.hold.Holds;
 import org.signonce.ledger.state.lock.LockEntry;
 import org.signonce.ledger.state.lock.SpendHistory;
+import org.signonce.ledger.state.operation.FundingRequests;
 import org.signonce.ledger.state.operation.OwnerOperations;
 import org.signonce.ledger.state.reversal.Releases;
 import org.signonce.ledger.state.reversal.Reversals;
@@ -166,7 +167,9 @@ final class Prefetcher {
             case Operation.RecoverOwner order -> new OwnerOperations(data).findRecoveryKey(order.owner());
             case Operation.AddNote note -> new Notes(networkId, data).prefetchNote(note);
             case Operation.RegisterTransfer registration ->
-                new RegisteredTransfers(networkId, index).findFirstTransfer(registration.spend());
+                new RegisteredTransfers(networkId, index).findFirstTransfer(registration);
+            case Operation.FundRequest request ->
+                new FundingRequests(networkId, index).prefetchRequest(signed, request);
             default -> {}
         }
         if (signed.operation() instanceof Operation.Refund refund) {

@@ -146,9 +146,7 @@ public final class LedgerClient {
     public void submitOperations(List<SignedOperation> operations, Consumer<CallResult<List<Decision>>> callback) {
         new PartitionedCall<SignedOperation, Decision>(
                         operations,
-                        signed -> signed.operation() instanceof Operation.FundLocks fund
-                                ? 1 + fund.orders().size() / LOCKS_PER_ITEM
-                                : 1,
+                        signed -> countItems(signed.operation()),
                         LedgerMethods.MAX_ITEMS,
                         (partition, chunk, onDecided) -> submit(
                                 partition,
@@ -157,6 +155,13 @@ public final class LedgerClient {
                                 result -> explainOldRules(partition, chunk, result.map(Receipt::decisions), onDecided)),
                         callback)
                 .start(environment, routing::getOperationPartition);
+    }
+
+    private static int countItems(Operation operation) {
+        Operation inner = operation instanceof Operation.FundRequest request ? request.funding() : operation;
+        return inner instanceof Operation.FundLocks funding
+                ? 1 + funding.orders().size() / LOCKS_PER_ITEM
+                : 1;
     }
 
     /** A primary of release 0.4.0 cannot decode the bank operations and the lock limit. They can succeed after its upgrade. */

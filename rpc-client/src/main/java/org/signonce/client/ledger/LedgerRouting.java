@@ -42,6 +42,7 @@ public record LedgerRouting(NetworkDirectory directory) {
             case Operation.Transfer _,
                     Operation.Redeem _,
                     Operation.FundLocks _,
+                    Operation.FundRequest _,
                     Operation.PostBond _,
                     Operation.RegisterTransfer _ -> getAccountPartition(signed.signer());
             case Operation.Reclaim reclaim -> getLockPartition(reclaim.committeeId(), signed.signer());

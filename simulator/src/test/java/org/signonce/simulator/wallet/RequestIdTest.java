@@ -2,7 +2,6 @@ package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -179,9 +178,36 @@ class RequestIdTest {
         Lock first = shop.await(copy.wallet.fund(AMOUNT, REQUEST_ID));
         Lock second = shop.await(original.wallet.fund(AMOUNT, REQUEST_ID));
 
-        expectFailure(
-                "two copies of a wallet each fund one request ID",
-                () -> assertThat(second).isEqualTo(first));
+        assertThat(second).isEqualTo(first);
+        assertThat(readFunds().get(1)).isEqualTo(1_000 - AMOUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fundingOfTheOtherSdkThatArrivesAfterTheReadIsNotRepeated(boolean isAmountEqual) {
+        PublicKey owner = original.key.getPublicKey();
+        shop.ledger.issueFunds(owner, 1_000);
+        Cancellable loss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
+        assertThatThrownBy(() -> shop.await(original.wallet.fund(AMOUNT, REQUEST_ID)))
+                .isInstanceOf(CallFailedException.class);
+        loss.cancel();
+        long amount = isAmountEqual ? AMOUNT : AMOUNT + 1;
+        var terms = new LockTerms(
+                owner, 0, original.wallet.getBalance().locks().getFirst().fallbackTimeMillis());
+        var orders = new Operation.FundLocks(LockLimit.NONE.splitAmount(terms, amount));
+        PaymentId sharedId = deriveTypeScriptPaymentId();
+        submitOperation(new Operation.FundRequest(sharedId, orders), sharedId.nonceHigh());
+        Lock first = SignedOperation.sign(shop.testbed.networkId, orders, sharedId.nonceHigh(), original.key)
+                .getFundedLocks(shop.testbed.networkId)
+                .getFirst();
+        original.restartAfterPowerLoss();
+        shop.await(original.wallet.synchronize());
+
+        assertThat(runCall(Call.FUND, original, signTypeScriptTransfer().spend(), AMOUNT))
+                .isEqualTo(isAmountEqual ? first : REUSED);
+        assertThat(readFunds().get(1)).isEqualTo(1_000 - amount);
     }
 
     /** Copies and pending transfers of release 0.5.0 compete for a request only under this ID. */
@@ -201,20 +227,60 @@ class RequestIdTest {
         Payment other = signTypeScriptTransfer();
         requireAccepted(
                 shop.await(shop.restoreWallet(original.key, Shop.MANUAL).wallet.send(recipient, AMOUNT, REQUEST_ID)));
+
+        Decision decision = submitOperation(
+                new Operation.RegisterTransfer(other.spend(), other.locks().getFirst()), 0);
+
+        assertThat(decision.outcome()).isEqualTo(Outcome.ALREADY_REGISTERED);
+    }
+
+    @Test
+    void pendingTransferIsNotPaidAfterARestartIfTheOtherSdkHasRegisteredItsRequest() {
+        Payment other = signTypeScriptTransfer();
+        Shop.Device copy = shop.restoreWallet(original.key, Shop.MANUAL);
+        shop.await(copy.wallet.synchronize());
+        Cancellable loss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
+        assertThat(shop.await(copy.wallet.send(recipient, AMOUNT, REQUEST_ID)).isAccepted())
+                .isFalse();
+        loss.cancel();
+        submitOperation(
+                new Operation.RegisterTransfer(other.spend(), other.locks().getFirst()), 0);
+        copy.restartAfterPowerLoss();
+
+        shop.await(copy.wallet.synchronize());
+        assertThat(shop.await(copy.wallet.send(recipient, AMOUNT, REQUEST_ID)).isAccepted())
+                .isFalse();
+    }
+
+    @Test
+    void pendingTransferReportsTheSpendWithWhichTheOtherSdkHasPaidItsRequest() {
+        Payment other = signTypeScriptTransfer();
+        Shop.Device copy = shop.restoreWallet(original.key, Shop.MANUAL);
+        shop.await(copy.wallet.synchronize());
+        Cancellable loss = shop.simulation
+                .getNetwork()
+                .dropMessages(message -> message.hasMethod(LedgerMethods.SUBMIT_OPERATIONS));
+        assertThat(shop.await(copy.wallet.send(recipient, AMOUNT, REQUEST_ID)).isAccepted())
+                .isFalse();
+        loss.cancel();
+        submitOperation(
+                new Operation.RegisterTransfer(other.spend(), other.locks().getFirst()), 0);
+        PaymentOutcome outcome =
+                shop.simulation.await(callback -> shop.terminal.submitTransfer(other, TIMEOUT, callback));
+        assertThat(outcome.isAccepted()).isTrue();
+        shop.runBatches(3);
+
+        assertThat(requireAccepted(shop.await(copy.wallet.send(recipient, AMOUNT, REQUEST_ID))))
+                .isEqualTo(other.id());
+    }
+
+    private Decision submitOperation(Operation operation, long nonce) {
         var client =
                 new LedgerClient(shop.simulation.addClientMachine("other").boot(), shop.testbed.directory, TIMEOUT);
-        SignedOperation registration = SignedOperation.sign(
-                shop.testbed.networkId,
-                new Operation.RegisterTransfer(other.spend(), other.locks().getFirst()),
-                0,
-                original.key);
-
-        Decision decision =
-                shop.await(Futures.<Decision>call(callback -> client.submitOperation(registration, callback)));
-
-        expectFailure(
-                "a Java and a TypeScript copy of a wallet each pay one request ID",
-                () -> assertThat(decision.outcome()).isNotEqualTo(Outcome.APPLIED));
+        SignedOperation signed = SignedOperation.sign(shop.testbed.networkId, operation, nonce, original.key);
+        return shop.await(Futures.<Decision>call(callback -> client.submitOperation(signed, callback)));
     }
 
     private Payment signTypeScriptTransfer() {

@@ -108,6 +108,7 @@ public final class FinalRefusals {
                     Operation.Mint _,
                     Operation.Redeem _,
                     Operation.FundLocks _,
+                    Operation.FundRequest _,
                     Operation.PostBond _,
                     Operation.MoveReturns _ -> List.of();
             // The first registration stays.

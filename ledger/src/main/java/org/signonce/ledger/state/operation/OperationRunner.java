@@ -107,12 +107,14 @@ public final class OperationRunner {
 
             case Operation.Transfer transfer -> runDebit(signed, () -> transfer(signed, transfer));
             case Operation.FundLocks funding -> runDebit(signed, () -> fundLocks(signed, funding));
+            case Operation.FundRequest request ->
+                new FundingRequests(parameters.networkId(), historyIndex).runRequest(signed, request, this::run);
             case Operation.PostBond posting -> runDebit(signed, () -> postBond(signed, posting));
             case Operation.MoveReturns move -> runDebit(signed, () -> moveReturns(signed, move));
             case Operation.Refund refund -> runRefund(signed, refund, 0);
             case Operation.AddNote note -> runIdempotent(signed, () -> batch.decide(notes.addNote(signer, note)));
             case Operation.RegisterTransfer registration ->
-                runIdempotent(signed, () -> batch.decide(transfers.registerTransfer(registration.spend())));
+                runIdempotent(signed, () -> batch.decide(transfers.registerTransfer(registration)));
             case Operation.RegisterReversalKey registration ->
                 runOnce(
                         signed,

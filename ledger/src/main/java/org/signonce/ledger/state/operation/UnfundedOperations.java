@@ -46,8 +46,11 @@ public record UnfundedOperations(PartitionData data, PublicKey issuerKey, MoneyS
         }
         return switch (signed.operation()) {
             case Operation.Mint _ -> !supply.getMinters().isActive(signer);
-            case Operation.Transfer _, Operation.Redeem _, Operation.FundLocks _, Operation.PostBond _ ->
-                !hasHeldMoney(signer, issuedAccounts);
+            case Operation.Transfer _,
+                    Operation.Redeem _,
+                    Operation.FundLocks _,
+                    Operation.FundRequest _,
+                    Operation.PostBond _ -> !hasHeldMoney(signer, issuedAccounts);
             case Operation.MoveReturns move -> !data.returns().isCollecting(signer, move.committeeId());
             case Operation.AddNote note -> !hasHeldMoney(note.account(), issuedAccounts);
             // Anyone can void an invented spend of another's lock to their own account.

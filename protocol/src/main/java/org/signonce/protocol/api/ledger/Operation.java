@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.Arguments;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payee;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.ProvenLock;
 import org.signonce.protocol.SignedSpend;
 import org.signonce.protocol.Spend;
@@ -24,8 +25,8 @@ public sealed interface Operation extends Encodable {
         return switch (tag) {
             case Issue.TAG -> new Issue(PublicKey.readFrom(reader), reader.readVarint());
             case Transfer.TAG -> new Transfer(PublicKey.readFrom(reader), reader.readVarint());
-            case FundLocks.TAG ->
-                new FundLocks(reader.readList("lock count", FundLocks.MAX_LOCKS, LockOrder::readFrom));
+            case FundLocks.TAG -> FundLocks.readFields(reader);
+            case FundRequest.TAG -> new FundRequest(PaymentId.readFrom(reader), FundLocks.readFields(reader));
             case Reclaim.TAG -> new Reclaim(Committee.readId(reader), Hash.readFrom(reader));
             case Reverse.TAG -> new Reverse(Spend.readFrom(reader));
             case ReverseSigned.TAG -> new ReverseSigned(SignedSpend.readFrom(reader));
@@ -39,6 +40,8 @@ public sealed interface Operation extends Encodable {
                         Hash.readFrom(reader),
                         reader.readString("note", AddNote.MAX_BYTES));
             case RegisterTransfer.TAG -> new RegisterTransfer(Spend.readFrom(reader), ProvenLock.readFrom(reader));
+            case RegisterTransfer.SHARED_ID_TAG ->
+                new RegisterTransfer(Spend.readFrom(reader), ProvenLock.readFrom(reader), PaymentId.readFrom(reader));
             case PostBond.TAG -> new PostBond(PublicKey.readFrom(reader), reader.readVarint());
             case ReleaseBond.TAG -> new ReleaseBond(PublicKey.readFrom(reader));
             case RegisterReversalKey.TAG -> new RegisterReversalKey(PublicKey.readFrom(reader));
@@ -173,6 +176,10 @@ public sealed interface Operation extends Encodable {
             Arguments.requirePositive("total amount", sumAmounts(orders));
         }
 
+        private static FundLocks readFields(ByteReader reader) {
+            return new FundLocks(reader.readList("lock count", MAX_LOCKS, LockOrder::readFrom));
+        }
+
         private static long sumAmounts(List<LockOrder> orders) {
             return orders.stream().mapToLong(LockOrder::amount).reduce(0, Math::addExact);
         }
@@ -184,6 +191,21 @@ public sealed interface Operation extends Encodable {
         @Override
         public void writeTo(ByteWriter writer) {
             writer.writeByte(TAG).writeList(orders);
+        }
+    }
+
+    /**
+     * Runs {@code funding}, under the ID that it has with the same signer and nonce, unless another funding was decided for the signer's
+     * {@code sharedId}. With the same amount it then gets that refusal or {@code ALREADY_REGISTERED}, and otherwise {@code REFERENCE_REUSED}.
+     *
+     * @param sharedId the ID that every SDK can derive from the request
+     */
+    record FundRequest(PaymentId sharedId, FundLocks funding) implements Operation {
+        private static final int TAG = 41;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(TAG).write(sharedId).writeList(funding.orders());
         }
     }
 
@@ -311,16 +333,27 @@ public sealed interface Operation extends Encodable {
      * The first spend stays. Only wallets obey it: it moves no money and is in no batch. The owner signs.
      *
      * @param lock any lock of the owner, which shows that the key has held money
+     * @param sharedId a second payment ID of the same request, under which the first spend is registered too. It needs rules version 6
      */
-    record RegisterTransfer(Spend spend, ProvenLock lock) implements Operation {
+    record RegisterTransfer(
+            Spend spend, ProvenLock lock, @Nullable PaymentId sharedId) implements Operation {
         /** The first rules version under which the ledger runs this operation. */
         public static final int RULES_VERSION = 5;
 
         private static final int TAG = 39;
+        private static final int SHARED_ID_TAG = 40;
+
+        public RegisterTransfer(Spend spend, ProvenLock lock) {
+            this(spend, lock, null);
+        }
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeByte(TAG).write(spend).write(lock);
+            if (sharedId == null) {
+                writer.writeByte(TAG).write(spend).write(lock);
+            } else {
+                writer.writeByte(SHARED_ID_TAG).write(spend).write(lock).write(sharedId);
+            }
         }
     }
 
