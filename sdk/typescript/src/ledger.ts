@@ -68,7 +68,7 @@ const OWNER_ORDER_KINDS: readonly Operation["kind"][] = [
   "setFrozen",
 ];
 const ATTEMPT_TIMEOUT_MILLIS = 10_000;
-const DEBT_QUERY_TIMEOUT_MILLIS = 1_000;
+const OPTIONAL_QUERY_TIMEOUT_MILLIS = 1_000;
 const STATUS_POLL_MILLIS = 5_000;
 export const NO_LOCK_LIMIT = VARINT_LIMIT - 1n;
 export const MAX_FUNDED_LOCKS = 1024;
@@ -593,7 +593,9 @@ export class Ledger {
     const results = await Promise.allSettled(
       this.#network
         .listPartitions()
-        .map((partition) => this.#transport.call(partition, METHODS.getOwedAmount, owner, DEBT_QUERY_TIMEOUT_MILLIS)),
+        .map((partition) =>
+          this.#transport.call(partition, METHODS.getOwedAmount, owner, OPTIONAL_QUERY_TIMEOUT_MILLIS),
+        ),
     );
     return results.reduce((sum, result) => sum + (result.status === "fulfilled" ? result.value : 0n), 0n);
   }
@@ -622,6 +624,16 @@ export class Ledger {
     const partition = this.#network.getAccountPartition(owner);
     if (!(await this.#hasRulesVersion(partition, LOCK_RESTRICTION_RULES_VERSION))) return undefined;
     return (await this.#call(partition, METHODS.getLockRestrictions, [owner]))[0]?.restriction;
+  }
+
+  /** Asks partition 0, which alone knows the orders of the open batch, unless `getLockRestriction` does. It makes one short attempt. */
+  async tryGetNewestLockRestriction(owner: Hex): Promise<LockRestriction | undefined> {
+    const partition = this.#network.getRegistryPartition();
+    if (partition === this.#network.getAccountPartition(owner)) return undefined;
+    return this.#transport.call(partition, METHODS.getLockRestrictions, [owner], OPTIONAL_QUERY_TIMEOUT_MILLIS).then(
+      (found) => found[0]?.restriction,
+      () => undefined,
+    );
   }
 
   /** Returns whether the partition of the account runs the operation `fundRequest`. */

@@ -42,6 +42,21 @@ export const lockRestrictionCodec = struct<LockRestriction>({
   expiryTimeMillis: varint,
 });
 
+/** Returns the union of those `restrictions` that have not expired at `timeMillis`. A later order only widens a restriction. */
+export function mergeLockRestrictions(
+  restrictions: readonly (LockRestriction | undefined)[],
+  timeMillis: bigint,
+): LockRestriction | undefined {
+  let merged: LockRestriction | undefined;
+  for (const next of restrictions) {
+    if (next === undefined || next.expiryTimeMillis < timeMillis) continue;
+    const latest = merged !== undefined && merged.maxHeight > next.maxHeight ? merged : next;
+    const lowest = merged !== undefined && merged.minHeight < next.minHeight ? merged : next;
+    merged = { ...latest, minHeight: lowest.minHeight };
+  }
+  return merged;
+}
+
 export const ownerStatusCodec = struct<OwnerStatus>({
   owner: keyCodec,
   restriction: restrictionCodec,

@@ -10,6 +10,7 @@ import {
 } from "./ledger.js";
 import type { Network } from "./network.js";
 import { type Committee, computeLockId, computeSpendId, type Spend, sumAmounts } from "./objects.js";
+import { mergeLockRestrictions } from "./owner-status.js";
 import type { Change } from "./store.js";
 import { CallError } from "./transport.js";
 import { verifyLockProof } from "./verifier.js";
@@ -85,15 +86,17 @@ export class Refresh {
    */
   async run(remainingAttempts = MAX_READ_ATTEMPTS): Promise<Reading> {
     const { state, ledger } = this;
-    const [timeMillis, totalOwed, restriction, lockRestriction] = await Promise.all([
+    const [timeMillis, totalOwed, restriction, ...lockRestrictions] = await Promise.all([
       ledger.getTimeMillis(undefined, this.context.accountPartition),
       ledger.getOwedAmount(this.owner),
       ledger.getRestriction(this.owner),
       ledger.getLockRestriction(this.owner),
+      ledger.tryGetNewestLockRestriction(this.owner),
     ]);
     await state.write([
       ...state.updateRestriction(restriction),
-      ...state.updateLockRestriction(lockRestriction),
+      // The stored restriction stays until it expires, because the partitions that answer may not know it yet.
+      ...state.updateLockRestriction(mergeLockRestrictions([state.lockRestriction, ...lockRestrictions], timeMillis)),
       ...expireRequests(state, timeMillis),
       ...this.#correctPastTimes(timeMillis),
       state.clock.setTime(timeMillis),

@@ -22,6 +22,7 @@ import {
   WIDE_NETWORK_FILE,
 } from "./wallet-fixtures.js";
 
+const GET_LOCK_RESTRICTIONS = 761;
 const [FIRST_PARTITION_PORT, SECOND_PARTITION_PORT] = [50, 51];
 
 class PartitionedNetwork extends MockNetwork {
@@ -87,6 +88,20 @@ for (const [genesisCommitteeCount, holdsLockThere] of [
     assert.equal((await wallet.pay(createInvoice(500n))).signedSpend.spend.committeeId, 1);
   });
 }
+
+test("a wallet pays from no lock whose recall only partition 0 knows, also once that is down", async (context) => {
+  const { wallet, transport } = await createPartitionedWallet(context, 1);
+  transport.statuses.push(createLockStatus(wallet.publicKey, 500n, { committeeId: 1 }));
+  assert.equal((await wallet.synchronize()).spendable, 500n);
+  const restriction = { owner: wallet.publicKey, minHeight: 1n, maxHeight: 1n, expiryTimeMillis: 2n ** 60n };
+  // The account's partition reports rules version 5, so it is not asked.
+  transport.handlers[GET_LOCK_RESTRICTIONS] = () => [{ restriction, signature: "00".repeat(64) }];
+
+  assert.equal((await wallet.synchronize()).spendable, 0n);
+  transport.stoppedPort = FIRST_PARTITION_PORT;
+  await wallet.synchronize();
+  await assert.rejects(wallet.pay(createInvoice(1n)), { code: "insufficient_funds" });
+});
 
 test("a redemption reports no shortage while the partition of an unseen lock is down", async (context) => {
   const { wallet, transport } = await createPartitionedWallet(context, 2);

@@ -52,6 +52,14 @@ test("an unfrozen wallet pays from no recalled lock, also after a restart", asyn
 
   assert.deepEqual([balance.spendable, balance.pending, balance.blocked], [0n, 500n, 0n]);
   await assert.rejects((await openAfterCrash()).pay(createInvoice(1n)), { code: "insufficient_funds" });
-  restriction.minHeight = restriction.maxHeight = 2n;
+});
+
+test("a wallet pays from a lock below the recalled heights", async (context) => {
+  const { wallet, transport } = await createWallet(context, 500n);
+  const restriction = { owner: wallet.publicKey, minHeight: 2n, maxHeight: 2n, expiryTimeMillis: 2n ** 60n };
+  const readPolicy = transport.handlers[GET_POLICY] as () => object;
+  transport.handlers[GET_POLICY] = () => ({ ...readPolicy(), rulesVersion: 6n });
+  transport.handlers[GET_LOCK_RESTRICTIONS] = () => [{ restriction, signature: "00".repeat(64) }];
+
   assert.equal((await wallet.synchronize()).spendable, 500n);
 });

@@ -129,7 +129,18 @@ final class LedgerReader {
                 Futures.<OwnerRestriction>call(callback -> ledger.getRestriction(state.owner, callback))
                         .thenAccept(restriction -> state.restriction = restriction),
                 Futures.<Optional<LockRestriction>>call(callback -> ledger.getLockRestriction(state.owner, callback))
-                        .thenAccept(restriction -> state.lockRestriction = restriction.orElse(null)));
+                        .thenAccept(this::mergeLockRestriction),
+                Futures.<Optional<LockRestriction>>capture(
+                                callback -> ledger.tryGetNewestLockRestriction(state.owner, callback))
+                        .thenAccept(this::mergeLockRestriction));
+    }
+
+    /** The stored restriction stays until it expires, because the partitions that answer may not know it yet. */
+    private void mergeLockRestriction(Optional<LockRestriction> answer) {
+        state.lockRestriction = Stream.concat(Stream.ofNullable(state.lockRestriction), answer.stream())
+                .filter(restriction -> restriction.expiryTimeMillis() >= store.clock.ledgerTimeMillis())
+                .reduce(LockRestriction::mergeWith)
+                .orElse(null);
     }
 
     /** A partition that does not answer keeps its last amount, because a debt is not part of the funds. */

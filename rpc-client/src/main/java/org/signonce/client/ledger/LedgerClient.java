@@ -92,7 +92,7 @@ import org.signonce.runtime.rpc.CallResult;
 public final class LedgerClient {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final Duration DEBT_QUERY_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration OPTIONAL_QUERY_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration VOIDED_SPENDS_TIMEOUT = ReturnMethods.MAX_POLL_DURATION.plusSeconds(2);
     private static final Duration TIME_QUERY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -552,7 +552,7 @@ public final class LedgerClient {
 
     /** Makes one short attempt, because a wallet may need {@code partition} for nothing else. */
     public void getOwedAmount(int partition, PublicKey owner, Consumer<CallResult<Long>> callback) {
-        caller.callOnce(partition, LedgerMethods.GET_OWED_AMOUNT, owner, DEBT_QUERY_TIMEOUT, callback);
+        caller.callOnce(partition, LedgerMethods.GET_OWED_AMOUNT, owner, OPTIONAL_QUERY_TIMEOUT, callback);
     }
 
     public BankQueries getBankQueries() {
@@ -581,8 +581,34 @@ public final class LedgerClient {
                 OwnerMethods.GET_LOCK_RESTRICTIONS,
                 List.of(owner),
                 List.of(),
-                result -> callback.accept(result.map(found ->
-                        found.stream().map(LockRestriction.Signed::restriction).findFirst())));
+                result -> callback.accept(result.map(LedgerClient::unwrapRestriction)));
+    }
+
+    /**
+     * Asks partition 0, which alone knows the orders of the open batch, unless {@link #getLockRestriction} does. It makes one short
+     * attempt, and the result is empty if that fails.
+     */
+    public void tryGetNewestLockRestriction(PublicKey owner, Consumer<Optional<LockRestriction>> callback) {
+        int coordinator = LedgerRouting.COORDINATOR_PARTITION;
+        if (routing.getAccountPartition(owner) == coordinator) {
+            callback.accept(Optional.empty());
+            return;
+        }
+        tryGetLockRestrictions(
+                coordinator,
+                List.of(owner),
+                OPTIONAL_QUERY_TIMEOUT,
+                result -> callback.accept(
+                        result
+                                        instanceof
+                                        CallResult.Success<List<LockRestriction.Signed>>(
+                                                List<LockRestriction.Signed> found)
+                                ? unwrapRestriction(found)
+                                : Optional.empty()));
+    }
+
+    private static Optional<LockRestriction> unwrapRestriction(List<LockRestriction.Signed> found) {
+        return found.stream().map(LockRestriction.Signed::restriction).findFirst();
     }
 
     /** See {@link OwnerMethods#GET_LOCK_RESTRICTIONS}. It makes one attempt. */

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.client.wallet.Balance;
 import org.signonce.client.wallet.WalletException;
 import org.signonce.protocol.Payment;
@@ -18,6 +20,7 @@ import org.signonce.protocol.api.ledger.LockStatus;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
 import org.signonce.protocol.api.ledger.OwnerMethods;
+import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Cancellable;
 
@@ -67,6 +70,38 @@ class WalletRestrictionTest {
 
         device.awaitBalance(balance -> balance.spendable() == 1_500, Duration.ofSeconds(20));
         device.payAccepted(1_500);
+    }
+
+    @Test
+    void walletOutsidePartition0PaysFromNoLockThatTheOpenBatchRecalls() {
+        var partitioned = Shop.createWithCommittees(1, 3, 4, 1, 1);
+        partitioned.ledger.submitOperation(
+                new Operation.SetComplianceKey(complianceKey.getPublicKey()), partitioned.testbed.issuerKey);
+        partitioned.runBatches(2);
+        var routing = new LedgerRouting(partitioned.testbed.directory);
+        Shop.Device shopper = Stream.generate(() -> partitioned.createWallet(Shop.MANUAL))
+                .filter(created -> routing.getAccountPartition(created.key.getPublicKey()) != 0)
+                .findFirst()
+                .orElseThrow()
+                .fundLocks(1_000);
+        PublicKey owner = shopper.key.getPublicKey();
+        long height = partitioned
+                .ledger
+                .tryOperation(new Operation.SetFrozen(owner, true), complianceKey)
+                .height();
+        assertThat(partitioned
+                        .ledger
+                        .tryOperation(new Operation.SetFrozen(owner, false), complianceKey)
+                        .height())
+                .isEqualTo(height);
+
+        Balance balance = partitioned.await(shopper.wallet.refresh());
+
+        assertThat(partitioned.simulation.getWallMillis())
+                .isLessThan(partitioned.testbed.directory.parameters().getBatchTimeMillis(height));
+        assertThat(List.of(balance.spendable(), balance.pending())).containsExactly(0L, 1_000L);
+        assertThatThrownBy(() -> shopper.signUnusedPayment(280)).isInstanceOf(WalletException.class);
+        shopper.awaitBalance(current -> current.spendable() == 1_000, Duration.ofSeconds(20));
     }
 
     @Test

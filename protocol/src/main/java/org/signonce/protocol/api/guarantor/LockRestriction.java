@@ -51,6 +51,14 @@ public record LockRestriction(PublicKey owner, long minHeight, long maxHeight, l
         return minHeight <= creationHeight && creationHeight <= maxHeight;
     }
 
+    public LockRestriction mergeWith(LockRestriction other) {
+        return new LockRestriction(
+                owner,
+                Math.min(minHeight, other.minHeight),
+                Math.max(maxHeight, other.maxHeight),
+                Math.max(expiryTimeMillis, other.expiryTimeMillis));
+    }
+
     public Signed sign(NetworkId networkId, SigningKey ledgerKey) {
         return new Signed(this, ledgerKey.sign(networkId.hash(DOMAIN, this)));
     }
