@@ -76,7 +76,7 @@ public final class CommitteeLoad {
         }
     }
 
-    final LoadAdvisor advisor;
+    final LoadAdvisor advisor = new LoadAdvisor();
 
     private final GatewayConfig config;
     private final EventLoopLoad eventLoop;
@@ -102,7 +102,6 @@ public final class CommitteeLoad {
         this.lastBatchMillis = nowMillis;
         this.meanTimeoutMillis = config.deadlineMillis();
         this.eventLoop = eventLoop;
-        this.advisor = new LoadAdvisor(nowMillis);
     }
 
     /**

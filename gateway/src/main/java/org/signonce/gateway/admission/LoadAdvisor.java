@@ -93,7 +93,9 @@ final class LoadAdvisor {
     private final LongSet refusedTerminals = new LongOpenHashSet();
     private final LongSet failedTerminals = new LongOpenHashSet();
 
-    private long periodStartMillis;
+    /** A period starts with an arrival, so none is empty. */
+    private long periodStartMillis = Long.MIN_VALUE;
+
     private double inverseShareSum;
     private double delaySumMillis;
     private int arrivalCount;
@@ -124,13 +126,9 @@ final class LoadAdvisor {
     private int unsaturatedPeriodCount;
     private double share = 1;
 
-    LoadAdvisor(long nowMillis) {
-        this.periodStartMillis = nowMillis - AdvisedOutcomes.VALIDITY_MILLIS;
-    }
-
     /** {@code followedPercent} is the share of its taps that the terminal took when it sent this one, or 0 if it states none. */
     void recordArrival(long nowMillis, long terminalFingerprint, int followedPercent, double queueingDelayMillis) {
-        if (nowMillis - periodStartMillis >= PERIOD_MILLIS) {
+        if (nowMillis >= periodStartMillis + PERIOD_MILLIS) {
             finishPeriod(nowMillis, delaySumMillis / Math.max(1, arrivalCount));
         }
         delaySumMillis += queueingDelayMillis;
@@ -162,7 +160,7 @@ final class LoadAdvisor {
 
     /** Returns whether the committee has had a payment recently enough for the other methods to hold. */
     boolean isActive(long nowMillis) {
-        return nowMillis - periodStartMillis < AdvisedOutcomes.VALIDITY_MILLIS;
+        return nowMillis < periodStartMillis + AdvisedOutcomes.VALIDITY_MILLIS;
     }
 
     int getAdmitPercent() {

@@ -19,7 +19,7 @@ class LoadAdvisorTest {
     private static final int USUAL_RATE = 700;
     private static final PaymentOutcome OVERLOADED = PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED);
 
-    private final LoadAdvisor advisor = new LoadAdvisor(0);
+    private final LoadAdvisor advisor = new LoadAdvisor();
     private final List<Integer> advisedPercents = new ArrayList<>(List.of(100));
     private long nowMillis;
     private int capacity = CAPACITY;
