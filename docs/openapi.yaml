@@ -1208,7 +1208,7 @@ components:
         hold: {$ref: "#/components/schemas/Hold"}
         order_reference: {$ref: "#/components/schemas/Text"}
         tip_amount: {$ref: "#/components/schemas/TipAmount"}
-        height: {type: integer, format: int64, description: "In a lookup or list: the batch of the certificate, or else of the reversal."}
+        height: {type: integer, format: int64, description: "In a lookup: the batch of the certificate, or else of the reversal. In a list: the batch that paid the merchant, which for a hold is that of its capture."}
         ledger_time: {type: string, format: date-time}
         events: {type: array, description: In a lookup by `payment_id` or `spend_id`., items: {$ref: "#/components/schemas/Event"}}
         paid_amount: {type: integer, format: int64, minimum: 0, description: "What locks and bonds have paid to the merchant, before refunds."}
@@ -1216,7 +1216,7 @@ components:
         owed_amount: {$ref: "#/components/schemas/OwedAmount"}
     Key: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
     TerminalId: {type: [integer, string], minimum: 0, pattern: "^[0-9]{1,19}$", description: Below 2^63. A response has a decimal string from 2^53 on.}
-    TipAmount: {type: integer, format: int64, minimum: 0, description: The part of the payment's amount that is a tip.}
+    TipAmount: {type: integer, format: int64, minimum: 0, description: "The part of the payment's amount that is a tip. In a `captured` event, it is at most the captured amount."}
     HolderStatus: {type: string, enum: [active, revoked]}
     WebhookId: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}
     Tip:

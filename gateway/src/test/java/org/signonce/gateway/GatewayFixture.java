@@ -66,7 +66,7 @@ public final class GatewayFixture {
     static final long MAX_LOCK_LIFETIME_MILLIS = 2 * LOCK_LIFETIME_MILLIS;
     static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
 
-    final TestNetwork keys;
+    public final TestNetwork keys;
     public final Simulation simulation;
     public final NetworkDirectory directory;
     final List<ScriptedGuarantor> guarantors = new ArrayList<>();
@@ -77,9 +77,9 @@ public final class GatewayFixture {
     final Map<Integer, Metrics> metricsByGateway = new HashMap<>();
     final Map<Integer, Environment> environmentsByGateway = new HashMap<>();
     final AcquirerSecrets secrets;
-    SigningKey reversalKey;
-    final TokenAuthority tokens;
-    final SigningKey merchant;
+    public SigningKey reversalKey;
+    public final TokenAuthority tokens;
+    public final SigningKey merchant;
     final GatewayCredential terminal;
     final GatewayClient client;
     final LedgerClient ledger;
@@ -344,7 +344,7 @@ public final class GatewayFixture {
         return new Payer(key, new ProvenLock(status.lock(), status.proof()));
     }
 
-    SignedOperation submitOperation(Operation operation, SigningKey signer) {
+    public SignedOperation submitOperation(Operation operation, SigningKey signer) {
         return submitOperation(operation, signer, Outcome.APPLIED);
     }
 
@@ -401,7 +401,7 @@ public final class GatewayFixture {
         return awaitResult(callback -> ledger.getAccount(account.getPublicKey(), callback));
     }
 
-    long getBalance(SigningKey account) {
+    public long getBalance(SigningKey account) {
         return getAccount(account).balance();
     }
 
@@ -415,7 +415,7 @@ public final class GatewayFixture {
                 .sum();
     }
 
-    SigningKey rotateKey() {
+    public SigningKey rotateKey() {
         SigningKey identityKey = keys.createKey();
         SigningKey newKey = keys.createKey();
         submitOperation(

@@ -89,6 +89,13 @@ final class HoldApiScenario {
         Map<String, Object> refund = Map.of("refund_id", "1", "amount", 50);
         call(merchantKey, "/v1/payments/" + id + "/refunds", refund).requireError(409, "not_settled", null);
 
+        ClusterExtension.waitUntil(
+                "the hold's batch is confirmed",
+                () -> call(merchantKey, "/v1/events", null)
+                                .requireSuccess()
+                                .get("confirmed_height")
+                                .asLong()
+                        >= open.get("height").asLong());
         Map<String, Object> capture = Map.of("capture_id", "exit", "amount", 600, "increments", List.of(incrementId));
         call(foreignKey, "/v1/holds/" + id + "/capture", capture).requireError(404, "payment_not_found", "id");
         JsonNode captured = capture(id, capture).requireSuccess();
@@ -106,7 +113,11 @@ final class HoldApiScenario {
     }
 
     private void cancelAndCaptureInBatches() throws Exception {
-        List<Map<String, Object>> submissions = Stream.of(signHold(200, HOUR_SECONDS), signHold(200, HOUR_SECONDS))
+        Payment tipped = signHold(200, HOUR_SECONDS);
+        String tippedId = tipped.spend().paymentId().toString();
+        call(entryKey, "/v1/tips", Map.of("payment_id", tippedId, "amount", 200, "tip_amount", 90))
+                .requireSuccess();
+        List<Map<String, Object>> submissions = Stream.of(signHold(200, HOUR_SECONDS), tipped)
                 .map(HttpApiClient::createSubmission)
                 .toList();
         List<String> ids = call(entryKey, "/v1/hold-batches", Map.of("payments", submissions))
@@ -167,10 +178,16 @@ final class HoldApiScenario {
                         "held 200",
                         "canceled 200",
                         "captured 70");
-        assertThat(call(merchantKey, "/v1/events?type=captured", null)
-                        .requireSuccess()
-                        .get("events"))
-                .hasSize(3);
+        JsonNode captures = call(merchantKey, "/v1/events?type=captured", null)
+                .requireSuccess()
+                .get("events");
+        assertThat(captures).hasSize(3);
+        assertThat(captures.findValuesAsText("tip_amount")).containsExactly("70");
+        assertThat(api.listPayments(0, merchantKey, 2))
+                .as("a list dates a hold by its capture")
+                .map(HoldApiScenario::formatDate)
+                .containsExactlyInAnyOrderElementsOf(
+                        captures.valueStream().map(HoldApiScenario::formatDate).toList());
         assertThat(api.listPayments(0, merchantKey, 2))
                 .map(payment -> payment.get("paid_amount").asInt())
                 .containsExactlyInAnyOrder(500, 100, 70);
@@ -189,6 +206,14 @@ final class HoldApiScenario {
                         "refund_paid -50",
                         "capture 70",
                         "opening_balance 0");
+        assertThat(api.readReport(0, merchantKey, ""))
+                .map(row -> row.get("tip_amount"))
+                .filteredOn(tip -> !tip.isEmpty())
+                .containsExactly("70");
+    }
+
+    private static String formatDate(JsonNode view) {
+        return view.get("spend_id") + " " + view.get("height") + " " + view.get("ledger_time");
     }
 
     private Payment signHold(long amount, int seconds) {

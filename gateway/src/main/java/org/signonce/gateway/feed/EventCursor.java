@@ -39,10 +39,6 @@ public record EventCursor(List<PaymentEvent.Position> positions) {
         return new EventCursor(positions);
     }
 
-    public long getMaxHeight() {
-        return Collections.max(positions).height();
-    }
-
     /** Returns whether this cursor is before {@code other} in any partition. */
     public boolean isBehind(EventCursor other) {
         return IntStream.range(0, positions.size())

@@ -42,9 +42,11 @@ record EventFeed(LedgerClient ledger, LedgerEventSource source) {
                 (query, callback) -> source.readAcquirerEvents(List.of(), partition, query, callback));
     }
 
-    /** Returns whether no page can have returned {@code cursor} yet, unless its request started at {@code fromHeight}. */
-    static boolean isInFuture(EventCursor cursor, PartitionStatus progress, long fromHeight) {
-        return cursor.getMaxHeight() > Math.max(progress.getSealedHeight() + MAX_UNSEALED_BATCHES, fromHeight);
+    /** Returns whether no page can have returned {@code cursor} yet. The parameter {@code from} can select the start of any batch. */
+    static boolean isInFuture(EventCursor cursor, PartitionStatus progress) {
+        return cursor.positions().stream()
+                .anyMatch(position -> position.height() > progress.getSealedHeight() + MAX_UNSEALED_BATCHES
+                        && !position.equals(PaymentEvent.Position.createStartOfBatch(position.height())));
     }
 
     private Consumer<Exchange> prepareRead(
@@ -58,7 +60,7 @@ record EventFeed(LedgerClient ledger, LedgerEventSource source) {
                 ? fields.parseString("cursor", text -> EventCursor.parse(ledger.getRouting(), text))
                 : EventCursor.createStartOfBatch(ledger.getRouting(), range.fromHeight());
         return exchange -> AccountHandlers.fetchProgress(ledger, exchange, progress -> {
-            if (isInFuture(start, progress, range.fromHeight())) {
+            if (isInFuture(start, progress)) {
                 exchange.sendError(PaymentListing.INVALID_CURSOR);
             } else {
                 reader.accept(

@@ -35,7 +35,8 @@ record EventView(
                 spend.id(),
                 spend.paymentId().toString(),
                 texts.findOrderReference(spend),
-                texts.findTipAmount(spend),
+                texts.findTipAmount(
+                        spend, event.kind() == PaymentEvent.Kind.CAPTURED ? event.amount() : spend.amount()),
                 texts.findRefundId(event));
     }
 

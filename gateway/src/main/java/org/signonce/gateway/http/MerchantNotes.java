@@ -51,6 +51,13 @@ record MerchantNotes(LedgerClient ledger, SettlementService settlements) {
                     : null;
         }
 
+        /** Returns the part of {@code paidAmount} that is a tip. A capture or a claim can pay less than the spend's amount. */
+        @Nullable
+        Long findTipAmount(Spend spend, long paidAmount) {
+            Long tipAmount = findTipAmount(spend);
+            return tipAmount == null ? null : Long.valueOf(Math.min(tipAmount, paidAmount));
+        }
+
         @Nullable
         String findOrderReference(Spend spend) {
             return textsBySubject.get(createTapSubject(spend.paymentId()));

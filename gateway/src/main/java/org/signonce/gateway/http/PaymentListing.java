@@ -34,6 +34,10 @@ final class PaymentListing {
     private final MovementReader reader;
     private final int limit;
     private final List<Spend> found = new ArrayList<>();
+
+    /** The batch of each found payment's movement, by which the period selects it. For a hold, that is its capture. */
+    private final List<Long> foundHeights = new ArrayList<>();
+
     private MovementReader.@Nullable Position lastPosition;
     private int skippedCount;
 
@@ -87,6 +91,7 @@ final class PaymentListing {
                 skippedCount++;
             } else {
                 found.add(spend);
+                foundHeights.add(item.position().height());
             }
         }
         if (items.isEmpty()) {
@@ -102,7 +107,12 @@ final class PaymentListing {
                 details -> notes.fetchTexts(exchange, merchant, found, List.of(), texts -> {
                     List<PaymentView> payments = IntStream.range(0, found.size())
                             .mapToObj(index -> PaymentView.ofDetails(
-                                    parameters, found.get(index), details.get(index), texts, null))
+                                    parameters,
+                                    found.get(index),
+                                    details.get(index),
+                                    foundHeights.get(index),
+                                    texts,
+                                    null))
                             .toList();
                     exchange.sendJson(new PaymentPage(payments, nextCursor));
                 });

@@ -8,7 +8,6 @@ import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.SpendText;
-import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.SpendDetails;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.crypto.NetworkId;
@@ -68,17 +67,15 @@ record PaymentView(
                 HoldView.ofSpend(spend));
     }
 
-    /** The height is that of the certificate, or else of the reversal. */
+    /** {@code height} is that of the batch which dates the payment, or null if the ledger has no decision on it. */
     static PaymentView ofDetails(
             NetworkParameters parameters,
             Spend spend,
             SpendDetails details,
+            @Nullable Long height,
             MerchantNotes.Texts texts,
             @Nullable List<EventView> events) {
         PaymentView view = ofStatus(spend, SettlementService.translateDetails(spend, details));
-        Decision decision = details.status().certificate() != null
-                ? details.status().certificate()
-                : details.status().reversal();
         return new PaymentView(
                 view.id,
                 view.spendId,
@@ -90,8 +87,8 @@ record PaymentView(
                 view.owedAmount,
                 texts.findOrderReference(spend),
                 texts.findTipAmount(spend),
-                decision == null ? null : decision.height(),
-                decision == null ? null : SettlementReport.formatBatchTime(parameters, decision.height()),
+                height,
+                height == null ? null : SettlementReport.formatBatchTime(parameters, height),
                 events,
                 HoldView.ofDetails(parameters, spend, details));
     }

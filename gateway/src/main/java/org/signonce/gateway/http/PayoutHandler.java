@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.PayoutTransfers;
@@ -196,12 +197,23 @@ record PayoutHandler(
                 new ApiError(409, RefusalCode.INSUFFICIENT_FUNDS.getExternalName(), message, "transfers", false));
     }
 
-    /** The notes precede the transfers, so that no report lacks them. If one is refused, only the report is affected. */
+    /** The notes precede the transfers, so that no report lacks them. A repeated payout may have them although the key is now refused. */
     private void submitTransfers(Exchange exchange, Payout payout, boolean isRepeated) {
-        notes.settlements()
-                .addNotes(
-                        PayoutNotes.createNotes(payout.id(), payout.transfers()),
-                        AccountHandlers.forwardFailure(exchange, _ -> runTransfers(exchange, payout, isRepeated)));
+        List<Operation.AddNote> transferNotes = PayoutNotes.createNotes(payout.id(), payout.transfers());
+        Consumer<List<Decision>> onDecided = decisions -> {
+            List<Hash> refusedSubjects = IntStream.range(0, decisions.size())
+                    .filter(index -> decisions.get(index).outcome() != Outcome.APPLIED)
+                    .mapToObj(index -> transferNotes.get(index).subject())
+                    .toList();
+            notes.fetchTexts(exchange, payout.note().account(), refusedSubjects, stored -> {
+                if (stored.textsBySubject().keySet().containsAll(refusedSubjects)) {
+                    runTransfers(exchange, payout, isRepeated);
+                } else {
+                    exchange.sendError(ApiError.ofRefusal(RefusalCode.REVERSAL_KEY_UNREGISTERED));
+                }
+            });
+        };
+        notes.settlements().addNotes(transferNotes, AccountHandlers.forwardFailure(exchange, onDecided));
     }
 
     private void runTransfers(Exchange exchange, Payout payout, boolean isRepeated) {

@@ -22,6 +22,7 @@ import org.signonce.protocol.api.gateway.RefundRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.gateway.SpendText;
+import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentQuery;
@@ -89,6 +90,10 @@ final class SettlementHandlers {
 
     private void sendPayment(Exchange exchange, Spend spend, SpendDetails details, List<PaymentEvent> events) {
         LedgerRouting routing = notes.ledger().getRouting();
+        Decision decision = details.status().certificate() != null
+                ? details.status().certificate()
+                : details.status().reversal();
+        Long height = decision == null ? null : Long.valueOf(decision.height());
         notes.fetchTexts(exchange, spend.payee().key(), List.of(spend), events, texts -> {
             List<EventView> views = events.isEmpty()
                     ? null
@@ -99,7 +104,7 @@ final class SettlementHandlers {
             sendOutcome(
                     exchange,
                     SettlementService.translateDetails(spend, details),
-                    _ -> PaymentView.ofDetails(routing.directory().parameters(), spend, details, texts, views));
+                    _ -> PaymentView.ofDetails(routing.directory().parameters(), spend, details, height, texts, views));
         });
     }
 

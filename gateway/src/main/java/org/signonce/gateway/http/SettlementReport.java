@@ -171,7 +171,7 @@ final class SettlementReport {
             PayoutNotes.@Nullable Transfer payout) {
         Spend spend = cause == null ? movement.spend() : cause.spend();
         // Only the payment's own row has the tip, so that the column can be summed.
-        Long tipAmount = spend == null || cause != null ? null : texts.findTipAmount(spend);
+        Long tipAmount = spend == null || cause != null ? null : texts.findTipAmount(spend, movement.getSignedAmount());
         return List.of(
                 movement.kind().name().toLowerCase(Locale.ROOT),
                 height,

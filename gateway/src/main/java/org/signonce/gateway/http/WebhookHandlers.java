@@ -67,7 +67,7 @@ record WebhookHandlers(
                 ? fields.parseString("cursor", text -> EventCursor.parse(ledger.getRouting(), text))
                 : null;
         return exchange -> AccountHandlers.fetchProgress(ledger, exchange, progress -> {
-            if (cursor != null && EventFeed.isInFuture(cursor, progress, 0)) {
+            if (cursor != null && EventFeed.isInFuture(cursor, progress)) {
                 exchange.sendError(PaymentListing.INVALID_CURSOR);
                 return;
             }
