@@ -157,6 +157,32 @@ class AcquirerApiTest {
     }
 
     @Test
+    void importAppliesEachRevocationOnceBesideARefusedOne() throws Exception {
+        RegistryEntry merchant = createMerchant();
+        List<String> stolenKeys = List.of(createTerminal(merchant, 7), createTerminal(merchant, 8));
+        Path file = Files.writeString(
+                CLUSTER.createDirectory("mistyped").resolve("tills.csv"),
+                "merchant,terminal_id,replace_key\n%1$s,7,yes\n%2$s,1,yes\n%1$s,8,yes\n"
+                        .formatted(merchant.merchant(), generateKey().getPublicKey()));
+
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            assertThat(CLUSTER.runCommand("acquirer", "import", file, "--request-id", "mistyped-row")
+                            .stderr())
+                    .contains(
+                            "not bound to this acquirer",
+                            "2 terminal revocations in rows 2 to 4: confirmed",
+                            "row 3 is refused with unknown_merchant");
+        }
+
+        for (String stolenKey : stolenKeys) {
+            assertRevoked(stolenKey);
+        }
+        assertThat(acquirer.listTerminals(merchant.merchant()))
+                .extracting(RegistryEntry::keyVersion)
+                .containsExactly(1L, 1L);
+    }
+
+    @Test
     void revocationOfAnUnknownMerchantsKeyNeedsNoLedger() throws Exception {
         SigningKey accountKey = generateKey();
         PublicKey unbound = accountKey.getPublicKey();

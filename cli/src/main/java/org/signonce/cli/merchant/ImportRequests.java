@@ -2,9 +2,13 @@ package org.signonce.cli.merchant;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,45 +23,31 @@ final class ImportRequests {
     /** One item of a request, and the index of its row. */
     record Item(int rowIndex, boolean isTerminal, boolean isRevocation, RegistryChange change) {}
 
-    private static final class Request {
-        final String id;
-        final List<Item> items;
-        boolean isSent;
+    /** The codes of a refusal that one item causes, and that is final for the request's ID. */
+    private static final Set<String> ITEM_REFUSALS =
+            Set.of("unknown_merchant", "reference_reused", "invalid_parameter");
 
-        /** Null until status 200. */
-        @Nullable
-        List<RegistryEntry> entries;
-
-        Request(String id, List<Item> items) {
-            this.id = id;
-            this.items = items;
+    /** @param startIndex the index of its first item among those of the request {@code baseId}, which it is or is a part of */
+    private record Request(String baseId, String id, int startIndex, List<Item> items) {
+        /** The IDs depend only on the file, so a repeated run gets the same decisions. */
+        Request selectPart(int start, int end) {
+            return new Request(
+                    baseId,
+                    "%s@%d-%d".formatted(baseId, startIndex + start, startIndex + end),
+                    startIndex + start,
+                    items.subList(start, end));
         }
 
-        List<RegistryEntry> sendTo(AcquirerClient acquirer) throws InterruptedException {
-            isSent = true;
-            List<RegistryChange> changes = items.stream().map(Item::change).toList();
-            entries = items.getFirst().isTerminal()
-                    ? acquirer.changeTerminals(id, changes)
-                    : acquirer.changeMerchants(id, changes);
-            return entries;
-        }
-
-        String describeState() {
-            IntSummaryStatistics rows =
-                    items.stream().mapToInt(item -> item.rowIndex() + 1).summaryStatistics();
-            return "%d %s %s in rows %d to %d: %s"
-                    .formatted(
-                            items.size(),
-                            items.getFirst().isTerminal() ? "terminal" : "merchant",
-                            items.getFirst().isRevocation() ? "revocations" : "changes",
-                            rows.getMin(),
-                            rows.getMax(),
-                            entries != null ? "confirmed" : isSent ? "sent, but not confirmed" : "not sent");
+        boolean isRevocation() {
+            return items.getFirst().isRevocation();
         }
     }
 
     private final List<Item> items;
     private final List<Request> requests = new ArrayList<>();
+    private final Set<Item> sentItems = new HashSet<>();
+    private final Map<Item, RegistryEntry> entriesByItem = new HashMap<>();
+    private final SequencedMap<Item, ApiCallException> refusalsByItem = new LinkedHashMap<>();
 
     /** The terminals come last, because their merchants must be bound, and a merchant's status decides whether they have keys. */
     ImportRequests(String requestId, List<Item> items) {
@@ -76,34 +66,105 @@ final class ImportRequests {
         var singlePass = new AcquirerClient(client.withoutRetries());
         for (Request request : requests) {
             try {
-                if (request.items.getFirst().isRevocation()) {
-                    var _ = request.sendTo(singlePass);
+                if (request.isRevocation()) {
+                    sendRequest(singlePass, request);
                 }
             } catch (ApiCallException _) {
                 // The second pass repeats the request, and reports a failure that lasts.
             }
         }
-        Map<Item, RegistryEntry> entriesByItem = new HashMap<>();
-        for (Request request : requests) {
-            try {
-                List<RegistryEntry> entries = request.sendTo(new AcquirerClient(client));
-                for (int index = 0; index < entries.size(); index++) {
-                    entriesByItem.put(request.items.get(index), entries.get(index));
+        try {
+            for (Request request : requests) {
+                if (request.isRevocation() || refusalsByItem.isEmpty()) {
+                    sendRequest(new AcquirerClient(client), request);
                 }
-            } catch (ApiCallException exception) {
-                throw exception.appendMessage(requests.stream()
-                        .map(Request::describeState)
-                        .collect(Collectors.joining("; ", "The import is incomplete. ", "")));
             }
+        } catch (ApiCallException exception) {
+            throw appendStates(exception);
+        }
+        if (!refusalsByItem.isEmpty()) {
+            throw appendStates(refusalsByItem.firstEntry().getValue());
         }
         return items.stream().map(entriesByItem::get).toList();
+    }
+
+    /** A request applies all of its items or none, so refused revocations are halved until each refusal has one item. */
+    private void sendRequest(AcquirerClient acquirer, Request request) throws InterruptedException {
+        ApiCallException refusal = trySend(acquirer, request);
+        int size = request.items().size();
+        if (refusal != null && size > 1) {
+            sendRequest(acquirer, request.selectPart(0, size / 2));
+            sendRequest(acquirer, request.selectPart(size / 2, size));
+        } else if (refusal != null) {
+            refusalsByItem.put(request.items().getFirst(), refusal);
+        }
+    }
+
+    /** Returns the refusal that an item of a revocation has caused, or null after status 200. */
+    private @Nullable ApiCallException trySend(AcquirerClient acquirer, Request request) throws InterruptedException {
+        sentItems.addAll(request.items());
+        List<RegistryChange> changes =
+                request.items().stream().map(Item::change).toList();
+        try {
+            List<RegistryEntry> entries = request.items().getFirst().isTerminal()
+                    ? acquirer.changeTerminals(request.id(), changes)
+                    : acquirer.changeMerchants(request.id(), changes);
+            for (int index = 0; index < entries.size(); index++) {
+                entriesByItem.put(request.items().get(index), entries.get(index));
+            }
+            return null;
+        } catch (ApiCallException exception) {
+            if (request.isRevocation() && isCausedByItem(exception)) {
+                return exception;
+            }
+            throw exception;
+        }
+    }
+
+    private static boolean isCausedByItem(ApiCallException exception) {
+        return ITEM_REFUSALS.contains(exception.getCode()) && !"request_id".equals(exception.getParam());
+    }
+
+    private ApiCallException appendStates(ApiCallException exception) {
+        return exception.appendMessage(requests.stream()
+                .flatMap(request -> request.items().stream()
+                        .collect(Collectors.groupingBy(this::describeState, LinkedHashMap::new, Collectors.toList()))
+                        .entrySet()
+                        .stream())
+                .map(group -> describeItems(group.getValue()) + ": " + group.getKey())
+                .collect(Collectors.joining("; ", "The import is incomplete. ", "")));
+    }
+
+    private String describeState(Item item) {
+        ApiCallException refusal = refusalsByItem.get(item);
+        if (refusal != null) {
+            return "row %d is refused with %s".formatted(item.rowIndex() + 1, refusal.getCode());
+        }
+        return entriesByItem.containsKey(item)
+                ? "confirmed"
+                : sentItems.contains(item) ? "sent, but not confirmed" : "not sent";
+    }
+
+    private static String describeItems(List<Item> group) {
+        IntSummaryStatistics rows =
+                group.stream().mapToInt(item -> item.rowIndex() + 1).summaryStatistics();
+        return "%d %s %s in rows %d to %d"
+                .formatted(
+                        group.size(),
+                        group.getFirst().isTerminal() ? "terminal" : "merchant",
+                        group.getFirst().isRevocation() ? "revocations" : "changes",
+                        rows.getMin(),
+                        rows.getMax());
     }
 
     private void addRequests(String id, Predicate<Item> isSelected) {
         List<Item> selected = items.stream().filter(isSelected).toList();
         for (int start = 0; start < selected.size(); start += AcquirerClient.MAX_ITEMS) {
+            String requestId = start == 0 ? id : id + "#" + start;
             requests.add(new Request(
-                    start == 0 ? id : id + "#" + start,
+                    requestId,
+                    requestId,
+                    0,
                     selected.subList(start, Math.min(selected.size(), start + AcquirerClient.MAX_ITEMS))));
         }
     }
