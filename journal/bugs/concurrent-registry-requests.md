@@ -48,7 +48,10 @@ A second tester found both on real processes. `RegistryDifferentialTest` has a c
 - A request that moved a reference within five minutes of its creation met that creation's reservation, and got 503. A reservation now counts the request's own removal.
 - With the first group down, `max_amount` was no longer enforced. A limit now applies without the home, like a revocation.
 
-## Still open
+## Two more ways to share a reference
 
-A reviewer (a model) read two more ways to one reference with two merchants; neither was run. A request that repeats its merchant's reference reserves nothing, but writes it after another request may have moved it.
-And a request with a revocation applies without the home, also if it sets a reference.
+A reviewer (a model) read two more ways to one reference with two merchants. `RegistryDifferentialTest` has a case for each.
+
+- A request that repeated its merchant's reference reserved nothing, but wrote it after another request had moved it. An unchanged reference is no longer written. Nor is one that another merchant has by then, as when a late attempt follows the first one's "applied".
+- A request with a revocation applied without the home, also if it set a reference. Now only its revocations do, with a record that keeps the repetition from replacing a key again. Refusing the whole request would have let a stolen key outlast the outage.
+  The cost is that such a request is no longer atomic. A gateway of 0.5.0 ignores the record, and replaces the key a second time.

@@ -50,6 +50,9 @@ record RegistryHandlers(
             "merchant",
             false);
 
+    private static final ApiError ONLY_REVOKED = ApiError.ofUnavailable(
+            "the request's revocations are enforced, and its other changes wait until the first gateway group has decided its references; repeat the request");
+
     /** The table stores it as JSON. */
     private record Refusal(
             String code, String message, @Nullable String param) {}
@@ -152,10 +155,11 @@ record RegistryHandlers(
                     }
                 },
                 () -> sendDecision(exchange, request, digest));
-        decider.decideRequest(request.requestId(), digest, request.changes(), error != null, verdict -> {
+        List<AcquirerRegistry.Change> changes = registry.omitUnchangedReferences(request.changes());
+        decider.decideRequest(request.requestId(), digest, changes, error != null, verdict -> {
             switch (verdict) {
-                case APPLY ->
-                    recordDecision.accept(() -> registry.applyChanges(request.requestId(), digest, request.changes()));
+                case APPLY -> recordDecision.accept(() -> registry.applyChanges(request.requestId(), digest, changes));
+                case APPLY_REVOCATIONS -> applyRevocations(exchange, request, digest);
                 case REFUSE -> {
                     ApiError cause = Objects.requireNonNullElse(error, EARLIER_REFUSAL);
                     String refusal = Json.format(new Refusal(cause.code(), cause.message(), cause.param()));
@@ -165,6 +169,18 @@ record RegistryHandlers(
                 case UNDECIDED -> exchange.sendError(TableAccess.UNDECIDED);
             }
         });
+    }
+
+    private void applyRevocations(Exchange exchange, RegistryRequest request, String digest) {
+        access.changeTable(
+                exchange,
+                /* isRevocation= */ true,
+                () -> {
+                    if (registry.findRequest(request.requestId()) == null) {
+                        registry.applyRevocations(request.requestId(), digest, request.changes());
+                    }
+                },
+                () -> exchange.sendError(ONLY_REVOKED));
     }
 
     private @Nullable ApiError findReferenceError(RegistryRequest request) {

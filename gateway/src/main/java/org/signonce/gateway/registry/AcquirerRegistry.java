@@ -44,6 +44,9 @@ public final class AcquirerRegistry {
     /** The entry's revision counts how often a merchant has lost the reference. */
     private static final String REMOVED_REFERENCE = "removed-reference/";
 
+    /** Marks a digest and request ID whose revocations were applied before its decision. */
+    private static final String EARLY_REVOCATION = "early-revocation/";
+
     /**
      * A change of a merchant or a terminal, which also creates it. A null field stays as it is.
      *
@@ -58,6 +61,10 @@ public final class AcquirerRegistry {
             boolean replacesKey) {
         public boolean isRevocation() {
             return replacesKey || Boolean.TRUE.equals(isRevoked);
+        }
+
+        private Change omitReference() {
+            return new Change(holder, null, name, maxAmount, isRevoked, replacesKey);
         }
     }
 
@@ -129,11 +136,54 @@ public final class AcquirerRegistry {
         return new RequestRecord(parts[0], parts.length == 1 ? null : parts[1]);
     }
 
-    /** Applies {@code changes} of distinct holders together with the record of their request. */
+    /**
+     * Applies {@code changes} of distinct holders together with the record of their request. A reference that another merchant has taken
+     * since the request's decision stays with that merchant.
+     */
     public void applyChanges(String requestId, String requestDigest, List<Change> changes) {
+        List<Change> remaining = new ArrayList<>(changes);
+        for (Change conflict; (conflict = findReferenceConflict(remaining)) != null; ) {
+            remaining.set(remaining.indexOf(conflict), conflict.omitReference());
+        }
+        boolean areKeysReplaced = table.findValue(getEarlyRevocationKey(requestId, requestDigest)) != null;
+        writeChanges(REQUEST + requestId, requestDigest, remaining, areKeysReplaced);
+    }
+
+    /** Applies only the revocations among {@code changes}, once, and leaves the request undecided. */
+    public void applyRevocations(String requestId, String requestDigest, List<Change> changes) {
+        String key = getEarlyRevocationKey(requestId, requestDigest);
+        if (table.findValue(key) == null) {
+            List<Change> revocations = changes.stream()
+                    .filter(Change::isRevocation)
+                    .map(change -> new Change(
+                            change.holder(),
+                            null,
+                            null,
+                            null,
+                            Boolean.TRUE.equals(change.isRevoked()) ? Boolean.TRUE : null,
+                            change.replacesKey()))
+                    .toList();
+            writeChanges(key, "", revocations, /* areKeysReplaced= */ false);
+        }
+    }
+
+    /** Only a new reference is reserved, so writing the present one again could undo a concurrent move of it. */
+    public List<Change> omitUnchangedReferences(List<Change> changes) {
+        return changes.stream()
+                .map(change -> getText(getHolderKey(change.holder())).equals(change.reference())
+                        ? change.omitReference()
+                        : change)
+                .toList();
+    }
+
+    private static String getEarlyRevocationKey(String requestId, String requestDigest) {
+        return EARLY_REVOCATION + requestDigest + "/" + requestId;
+    }
+
+    private void writeChanges(String recordKey, String recordValue, List<Change> changes, boolean areKeysReplaced) {
         Map<String, TableEntry> entries = new LinkedHashMap<>();
         BiConsumer<String, String> setValue = (key, value) -> entries.put(key, table.createEntry(key, value));
-        setValue.accept(REQUEST + requestId, requestDigest);
+        setValue.accept(recordKey, recordValue);
         for (Change change : changes) {
             CredentialScope holder = change.holder();
             String suffix = formatHolder(holder);
@@ -159,7 +209,7 @@ public final class AcquirerRegistry {
                 setValue.accept(REVOKED + suffix, change.isRevoked().toString());
             }
             // A revoked holder's key stays invalid if the holder becomes active again.
-            if (change.replacesKey()
+            if ((change.replacesKey() && !areKeysReplaced)
                     || (Boolean.TRUE.equals(change.isRevoked())
                             && !getHolder(holder).isRevoked())) {
                 String key = KEY_VERSION + suffix;

@@ -24,12 +24,14 @@ public record RegistryDecider(Environment environment, NameAssigner names, Acqui
         APPLY,
         REFUSE,
         ID_REUSED,
+        /** Undecided, because a new reference is not reserved. The request's revocations must not wait for that. */
+        APPLY_REVOCATIONS,
         UNDECIDED
     }
 
     /**
-     * A request with a revocation, or with a limit and no reference, is applied even if the home does not answer, because a stolen key
-     * must not outlast an outage.
+     * A revocation, or a limit in a request without a reference, is applied even if the home does not answer, because a stolen key
+     * must not outlast an outage. A new reference never is.
      *
      * @param isRefused whether this attempt has found a cause to refuse the request. An earlier attempt's finding takes precedence
      */
@@ -43,14 +45,13 @@ public record RegistryDecider(Environment environment, NameAssigner names, Acqui
                 && changes.stream()
                         .anyMatch(change ->
                                 change.maxAmount() != null && change.maxAmount().isPresent());
-        Verdict fallback = !isRefused && (setsLimit || changes.stream().anyMatch(AcquirerRegistry.Change::isRevocation))
-                ? Verdict.APPLY
-                : Verdict.UNDECIDED;
+        boolean revokes = changes.stream().anyMatch(AcquirerRegistry.Change::isRevocation);
+        Verdict fallback = !isRefused && (setsLimit || revokes) ? Verdict.APPLY : Verdict.UNDECIDED;
         names.assignNames(listReservations(isRefused ? List.of() : changes), results -> {
             if (results.containsValue(NameAssigner.Result.OTHER_VALUE)) {
                 callback.accept(Verdict.UNDECIDED);
             } else if (results.containsValue(NameAssigner.Result.UNDECIDED)) {
-                callback.accept(fallback);
+                callback.accept(revokes ? Verdict.APPLY_REVOCATIONS : Verdict.UNDECIDED);
             } else {
                 assignRequestId(requestId, digest, isRefused, fallback, callback);
             }

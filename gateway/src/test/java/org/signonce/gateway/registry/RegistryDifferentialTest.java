@@ -378,22 +378,76 @@ class RegistryDifferentialTest {
                     .as("round %d with %s differs from the model", round, verdicts)
                     .isFalse();
         }
-        assertThat(seen).containsExactlyInAnyOrder(RegistryDecider.Verdict.values());
+        assertThat(seen)
+                .containsExactlyInAnyOrderElementsOf(
+                        EnumSet.complementOf(EnumSet.of(RegistryDecider.Verdict.APPLY_REVOCATIONS)));
     }
 
     @ParameterizedTest
-    @CsvSource({"true, APPLY", "false, UNDECIDED"})
-    void onlyARevocationAppliesWithoutItsHome(boolean replacesKey, RegistryDecider.Verdict expected) {
+    @CsvSource({", true, APPLY", "shop, true, APPLY_REVOCATIONS", ", false, UNDECIDED", "shop, false, UNDECIDED"})
+    void onlyARevocationAppliesWithoutItsHome(String reference, boolean replacesKey, RegistryDecider.Verdict expected) {
         startGateways(1, 6);
         endpoints.subList(0, 3).forEach(this::stopGateway);
         var change = new AcquirerRegistry.Change(
-                new CredentialScope(merchantKeys.getFirst(), null), "shop", null, null, null, replacesKey);
+                new CredentialScope(merchantKeys.getFirst(), null), reference, null, null, null, replacesKey);
 
         RegistryDecider.Verdict verdict = simulation.await(callback -> gateways.get(endpoints.getLast())
                 .decider
                 .decideRequest("id", "digest", List.of(change), false, callback));
 
         assertThat(verdict).isEqualTo(expected);
+    }
+
+    @Test
+    void revocationThatPrecedesItsRequestReplacesTheKeyOnceAndSetsNothingElse() {
+        startGateways(1, 3);
+        var holder = new CredentialScope(merchantKeys.getFirst(), null);
+        var changes = List.of(new AcquirerRegistry.Change(holder, "shop", "name", null, null, true));
+        Gateway first = gateways.get(endpoints.getFirst());
+        first.registry.applyRevocations("id", "digest", changes);
+        first.registry.applyRevocations("id", "digest", changes);
+        assertThat(simulation.await(first.replicator::publishRevocations)).isTrue();
+        AcquirerRegistry last = gateways.get(endpoints.getLast()).registry;
+        assertThat(last.getHolder(holder)).isEqualTo(new AcquirerRegistry.Holder(holder, "", "", null, false, 1));
+        assertThat(last.findRequest("id")).isNull();
+
+        last.applyChanges("id", "digest", changes);
+
+        assertThat(last.getHolder(holder))
+                .isEqualTo(new AcquirerRegistry.Holder(holder, "shop", "name", null, false, 1));
+    }
+
+    /** A gateway has either merged the move before it writes the repetition, or merges it afterward. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repetitionOfAReferenceDoesNotUndoItsMove(boolean isMoveKnown) {
+        startGateways(1, 3);
+        List<AcquirerRegistry.Change> creation = List.of(createReferenceChange(0, "shop"));
+        completeRequest(new Request("creation", creation));
+        simulation.runFor(Duration.ofSeconds(5));
+        AcquirerRegistry repeater = gateways.get(endpoints.getFirst()).registry;
+        gateways.get(endpoints.getLast())
+                .registry
+                .applyChanges(
+                        "move", "digest", List.of(createReferenceChange(0, ""), createReferenceChange(1, "shop")));
+        simulation.runFor(Duration.ofSeconds(isMoveKnown ? 5 : 0));
+
+        // Two writes outrank the move's revision of the entry.
+        for (String requestId : List.of("first", "second")) {
+            repeater.applyChanges(requestId, "digest", repeater.omitUnchangedReferences(creation));
+        }
+
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(repeater.listMerchants("", 10))
+                .filteredOn(holder -> holder.reference().equals("shop"))
+                .extracting(holder -> holder.scope().merchant())
+                .as("the reference differs from the model")
+                .containsExactly(merchantKeys.get(1));
+    }
+
+    void repeatReferenceAroundItsMove() {
+        new RegistryDifferentialTest().repetitionOfAReferenceDoesNotUndoItsMove(false);
+        new RegistryDifferentialTest().repetitionOfAReferenceDoesNotUndoItsMove(true);
     }
 
     @Test
@@ -464,6 +518,8 @@ class RegistryDifferentialTest {
                 "replication/RegistryDecider.java|isRefused ? List.of() : changes|List.of()|competingAttemptsAgree",
                 "replication/RegistryDecider.java|idName, digest,|idName, \"\",|competingAttemptsAgree",
                 "replication/RegistryDecider.java|isRefused == isFirstFinding|isRefused|competingAttemptsAgree",
+                "registry/AcquirerRegistry.java|change.omitReference()|change|repeatReferenceAroundItsMove",
+                "registry/AcquirerRegistry.java|requestDigest, remaining,|requestDigest, changes,|repeatReferenceAroundItsMove",
                 "replication/PaymentIdHomes.java|replica.attachTable(table);|{}|restartFromHolderThatCannotReadTables",
                 "replication/PaymentIdHomes.java|replica.mayDecideWith(groups.getMembership().members().indexOf(peer))|true|boundGatewayConfirmsOnlyWithItsHolder"
             })
