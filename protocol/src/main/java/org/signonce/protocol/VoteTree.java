@@ -217,6 +217,10 @@ public final class VoteTree {
         return spendIds.size();
     }
 
+    public boolean hasLeaves(List<Hash> expectedSpendIds) {
+        return spendIds.equals(expectedSpendIds);
+    }
+
     public Hash getSpendId(int leafIndex) {
         return spendIds.get(leafIndex);
     }

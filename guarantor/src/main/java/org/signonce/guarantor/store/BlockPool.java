@@ -48,6 +48,20 @@ final class BlockPool {
         return block == NO_BLOCK ? 0 : getBlockOffset(block) + HEADER_BYTES;
     }
 
+    /** Returns the argument of {@link #prefetchBytes} for byte {@code valueIndex} of the value of {@code block}. */
+    static long getAddress(int block, int valueIndex) {
+        return (long) (block >>> ORDER_COUNT) << Integer.SIZE | (getBlockOffset(block) + HEADER_BYTES + valueIndex);
+    }
+
+    /** Returns the sum of the bytes at the first {@code count} {@code addresses}. See {@link LockPrefetcher}. */
+    int prefetchBytes(long[] addresses, int count) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += chunks[(int) (addresses[index] >>> Integer.SIZE)][(int) addresses[index]];
+        }
+        return sum;
+    }
+
     long getCapacityBytes() {
         return Arrays.stream(chunks).mapToLong(chunk -> chunk.length).sum();
     }

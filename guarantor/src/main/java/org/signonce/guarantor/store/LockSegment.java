@@ -1,8 +1,8 @@
 package org.signonce.guarantor.store;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -67,9 +67,9 @@ final class LockSegment {
     private final KeyRange keys;
     private final SlotArray slots;
     private final Int2ObjectOpenHashMap<LockState> decodedStates = new Int2ObjectOpenHashMap<>(0);
-    private final SettlementSchedule schedule = new SettlementSchedule();
-    /** The {@link SpentPrefix#end} of scheduled slots. It is in no log or copy. */
-    private final Int2LongOpenHashMap spentEnds = new Int2LongOpenHashMap(0);
+    private final SettlementSchedule schedule;
+    /** The {@link SpentPrefix#end} of each scheduled slot, or 0. It is in no log or copy, and empty except on a primary. */
+    private long[] spentEnds = LongArrays.EMPTY_ARRAY;
 
     private long decodedBytes;
 
@@ -87,6 +87,7 @@ final class LockSegment {
         this.context = context;
         this.keys = keys;
         this.slots = new SlotArray(keys.start(), context.hashSeed, context.pool);
+        this.schedule = new SettlementSchedule(slots);
     }
 
     KeyRange getKeys() {
@@ -119,9 +120,19 @@ final class LockSegment {
         return isDecoded(slot) ? decodedStates.get(slot).getHeapBytes() : 0;
     }
 
-    /** Reads what a change of {@code slot} needs outside of {@link #getSlots}. It may be {@link SlotArray#ABSENT}. */
-    int prefetchSchedule(int slot) {
-        return decodedStates.size() + Boolean.hashCode(schedule.containsSlot(Math.max(0, slot)));
+    /** Reads what a change of a lock needs outside of {@link #getSlots}. */
+    long prefetchSchedule() {
+        return decodedStates.size() + schedule.prefetchEnd();
+    }
+
+    long getSpentEnd(int slot) {
+        return slot < spentEnds.length ? spentEnds[slot] : 0;
+    }
+
+    private void clearSpentEnd(int slot) {
+        if (slot < spentEnds.length) {
+            spentEnds[slot] = 0;
+        }
     }
 
     long getMaxSequence() {
@@ -206,11 +217,16 @@ final class LockSegment {
 
     /**
      * If {@code lock} is a later state of the stored one, it is their union and its bytes are kept. The next copy of a busy lock
-     * then extends those bytes, and needs no decoding.
+     * then extends those bytes, and needs no decoding. Nor does an interval from coin 0 that absorbs the stored lock.
      */
     private void mergeLock(int slot, PageLock lock, boolean addsInterval) {
         int length = slots.getValueLength(slot);
-        if (length > 0 && length < lock.length() && slots.hasValue(slot, lock.array(), lock.offset(), length)) {
+        boolean isAbsorbed = addsInterval
+                && lock.coveredAmount() == lock.nextOffset()
+                && slots.getNextOffset(slot) <= lock.nextOffset();
+        if (length > 0
+                && (isAbsorbed
+                        || (length < lock.length() && slots.hasValue(slot, lock.array(), lock.offset(), length)))) {
             replaceValue(slot, lock, addsInterval);
             return;
         }
@@ -334,7 +350,7 @@ final class LockSegment {
         coveredAmount -= slots.getCoveredAmount(slot);
         decodedBytes -= getDecodedBytes(slot);
         decodedStates.remove(slot);
-        spentEnds.remove(slot);
+        clearSpentEnd(slot);
         slots.removeSlot(slot);
         updateCountedBytes();
     }
@@ -343,7 +359,10 @@ final class LockSegment {
     void addSpentPrefix(SpentPrefix prefix) {
         int slot = slots.findSlot(prefix.lock());
         if (slot != SlotArray.ABSENT && schedule.containsSlot(slot)) {
-            spentEnds.mergeLong(slot, prefix.end(), Math::max);
+            if (slot >= spentEnds.length) {
+                spentEnds = Arrays.copyOf(spentEnds, slots.getSlotLimit() + slots.getSlotLimit() / 8);
+            }
+            spentEnds[slot] = Math.max(spentEnds[slot], prefix.end());
         }
     }
 
@@ -354,7 +373,11 @@ final class LockSegment {
             int maxCount,
             Consumer<LockSettlement> onCoalesced,
             Consumer<LockKey> onUnsettled) {
-        prefetchSlots(schedule.listDueSlots(nowSeconds, maxCount));
+        IntArrayList dueSlots = schedule.listDueSlots(nowSeconds, maxCount);
+        prefetchSlots(dueSlots);
+        for (int index = 0; index < dueSlots.size(); index++) {
+            context.prefetchChecksum += getSpentEnd(dueSlots.getInt(index));
+        }
         return schedule.visitDueSlots(nowSeconds, maxCount, slot -> {
             if (slots.isUsed(slot) && !slots.isInRange(slot, range)) {
                 return nowSeconds;
@@ -363,7 +386,7 @@ final class LockSegment {
                     ? SettlementSchedule.NEVER
                     : sweepLock(slot, nowSeconds, onCoalesced, onUnsettled);
             if (dueSeconds == SettlementSchedule.NEVER) {
-                spentEnds.remove(slot);
+                clearSpentEnd(slot);
             }
             return dueSeconds;
         });
@@ -371,12 +394,10 @@ final class LockSegment {
 
     /** See {@link LockPrefetcher}. */
     void prefetchSlots(IntArrayList slotList) {
-        for (int index = 0; index < slotList.size(); index++) {
-            context.prefetchChecksum += slots.prefetchSlot(slotList.getInt(index));
-        }
-        for (int index = 0; index < slotList.size(); index++) {
-            context.prefetchChecksum += slots.prefetchValue(slotList.getInt(index));
-        }
+        int[] pageBlocks = new int[slotList.size()];
+        Arrays.setAll(pageBlocks, index -> slots.getPageBlock(slotList.getInt(index)));
+        context.prefetchChecksum += SlotArray.prefetchSlots(
+                context.pool, pageBlocks, slotList.elements(), slotList.size(), /* includesValues= */ true);
     }
 
     /** Returns the next due time of {@code slot}. */
@@ -387,7 +408,7 @@ final class LockSegment {
         if (dueSeconds > nowSeconds) {
             return dueSeconds;
         }
-        long spentEnd = spentEnds.get(slot);
+        long spentEnd = getSpentEnd(slot);
         if (spentEnd > 0) {
             IntervalSet spentRanges = IntervalSet.ofBounds(0, spentEnd);
             long previousSequence = context.sequence;

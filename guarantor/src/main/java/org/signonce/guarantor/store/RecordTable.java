@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.store.LockPrefetcher.Target;
 import org.signonce.protocol.IntervalSet;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.LockNumber;
@@ -59,11 +60,12 @@ public final class RecordTable {
     private final ClosedLockSet closedLocks;
     private final ByteWriter pageWriter = new ByteWriter();
     private final NavigableMap<Long, LockSegment> sortedSegments = new TreeMap<>();
-    private final LockPrefetcher prefetcher = new LockPrefetcher(this::findSegment);
+    private final LockPrefetcher prefetcher;
 
     public RecordTable(NetworkId networkId, long hashSeed) {
         context = new LockSegment.Context(networkId, hashSeed);
         closedLocks = new ClosedLockSet(context);
+        prefetcher = new LockPrefetcher(context.pool, this::findSegment);
     }
 
     public NetworkId getNetworkId() {
@@ -185,7 +187,12 @@ public final class RecordTable {
 
     /** Loads the first lock of each of {@code spends} into the CPU cache. */
     public void prefetchLocks(List<SpendRecord> spends) {
-        prefetcher.prefetchLocks(spends, spend -> spend.ranges().getFirst().lock());
+        prefetcher.prefetchLocks(spends, spend -> spend.ranges().getFirst().lock(), Target.VALUE_AND_SCHEDULE);
+    }
+
+    /** Like {@link #prefetchLocks}, but loads only what {@link #getProvenNumber} reads. */
+    public void prefetchProvenNumbers(List<SpendRecord> spends) {
+        prefetcher.prefetchLocks(spends, spend -> spend.ranges().getFirst().lock(), Target.SLOT);
     }
 
     /** Adds the ranges of {@code entry} whose locks {@code isSelected} accepts. */
@@ -203,6 +210,7 @@ public final class RecordTable {
         prefetcher.forEach(
                 selected,
                 spent -> spent.range().lock(),
+                Target.VALUE_AND_SCHEDULE,
                 spent -> getOrCreateSegment(spent.range().lock())
                         .addRecord(
                                 spent.range(),
@@ -248,6 +256,7 @@ public final class RecordTable {
                 prefetcher.forEach(
                         selected,
                         PageLock::key,
+                        Target.VALUE_AND_SCHEDULE,
                         lock -> getOrCreateSegment(lock.key()).addLock(lock));
             }
         }
@@ -272,7 +281,7 @@ public final class RecordTable {
     }
 
     public void applySettlements(LogEntry.Settlements settlements) {
-        prefetcher.forEach(settlements.locks(), LockSettlement::lock, settlement -> {
+        prefetcher.forEach(settlements.locks(), LockSettlement::lock, Target.VALUE_AND_SCHEDULE, settlement -> {
             switch (settlement) {
                 case LockSettlement.Spent spent ->
                     coalesceLock(spent.lock(), spent.spentRanges(), settlements.timeSeconds(), LockState.UNLIMITED);
@@ -449,7 +458,7 @@ public final class RecordTable {
 
     /** Remembers {@code prefixes} for the sweeps of the locks that have exact records. */
     public void addSpentPrefixes(List<SpentPrefix> prefixes) {
-        prefetcher.forEach(prefixes, SpentPrefix::lock, prefix -> {
+        prefetcher.forEach(prefixes, SpentPrefix::lock, Target.SPENT_END, prefix -> {
             LockSegment segment = findSegment(prefix.lock());
             if (segment != null) {
                 segment.addSpentPrefix(prefix);
@@ -484,7 +493,9 @@ public final class RecordTable {
         int maxDueCount = Math.ceilDiv(maxLockCount, SWEPT_LOCKS_PER_DUE_LOCK);
         for (LockSegment segment : segments) {
             removeLocks(segment, range, floorMillis - 1);
-            if (!segment.sweepDueLocks(range, nowSeconds, maxDueCount, onCoalesced, onUnsettled)) {
+            // An empty segment has been freed.
+            if (segment.getSlots().getSize() > 0
+                    && !segment.sweepDueLocks(range, nowSeconds, maxDueCount, onCoalesced, onUnsettled)) {
                 return new KeyRange(Math.max(range.start(), segment.getKeys().start()), range.end());
             }
         }

@@ -2,7 +2,6 @@ package org.signonce.guarantor.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -19,40 +18,49 @@ final class SettlementSchedule {
     /** Exceeds the time after which a primary coalesces a busy lock again, so that its backups never decode that lock. */
     static final long POSTPONEMENT_SECONDS = 40;
 
-    private final BitSet scheduledSlots = new BitSet();
-    private final BitSet postponedSlots = new BitSet();
+    private final SlotArray slots;
     private final LongArrayList entries = new LongArrayList(0);
 
     // During a pass, the entries from keptCount up to nextIndex are vacant.
     private int keptCount;
     private int nextIndex;
 
+    SettlementSchedule(SlotArray slots) {
+        this.slots = slots;
+    }
+
     boolean containsSlot(int slot) {
-        return scheduledSlots.get(slot);
+        return slots.hasFlag(slot, SlotArray.SCHEDULED_FLAG);
+    }
+
+    /** Reads the cache line into which {@link #addSlot} would write. */
+    long prefetchEnd() {
+        long[] elements = entries.elements();
+        return elements.length == 0 ? 0 : elements[Math.min(entries.size(), elements.length - 1)];
     }
 
     /** Has no effect if {@code slot} is already scheduled. */
     void addSlot(int slot, long dueSeconds) {
-        if (!scheduledSlots.get(slot)) {
-            scheduledSlots.set(slot);
+        if (!containsSlot(slot)) {
+            slots.setFlag(slot, SlotArray.SCHEDULED_FLAG, true);
             entries.add(encodeEntry(slot, dueSeconds));
         }
     }
 
     /** Skips the next visit of {@code slot}, whose lock has just lost all its old records. */
     void postponeSlot(int slot) {
-        postponedSlots.set(slot);
+        slots.setFlag(slot, SlotArray.POSTPONED_FLAG, true);
     }
 
     /** Returns the slots that the next {@link #visitDueSlots} with these arguments may visit. */
     IntArrayList listDueSlots(long nowSeconds, int maxCount) {
-        IntArrayList slots = new IntArrayList();
-        for (int index = nextIndex; index < entries.size() && slots.size() < maxCount; index++) {
+        IntArrayList dueSlots = new IntArrayList();
+        for (int index = nextIndex; index < entries.size() && dueSlots.size() < maxCount; index++) {
             if (entries.getLong(index) >>> SLOT_BITS <= nowSeconds) {
-                slots.add(decodeSlot(entries.getLong(index)));
+                dueSlots.add(decodeSlot(entries.getLong(index)));
             }
         }
-        return slots;
+        return dueSlots;
     }
 
     /**
@@ -66,14 +74,14 @@ final class SettlementSchedule {
             if (dueSeconds <= nowSeconds && dueCount++ == maxCount) {
                 return false;
             }
-            if (dueSeconds <= nowSeconds && postponedSlots.get(slot)) {
-                postponedSlots.clear(slot);
+            if (dueSeconds <= nowSeconds && slots.hasFlag(slot, SlotArray.POSTPONED_FLAG)) {
+                slots.setFlag(slot, SlotArray.POSTPONED_FLAG, false);
                 dueSeconds = nowSeconds + POSTPONEMENT_SECONDS;
             } else if (dueSeconds <= nowSeconds) {
                 dueSeconds = visitor.applyAsLong(slot);
             }
             if (dueSeconds == NEVER) {
-                scheduledSlots.clear(slot);
+                slots.setFlag(slot, SlotArray.SCHEDULED_FLAG, false);
             } else {
                 entries.set(keptCount++, encodeEntry(slot, dueSeconds));
             }

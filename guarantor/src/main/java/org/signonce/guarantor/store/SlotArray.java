@@ -18,6 +18,11 @@ final class SlotArray {
     /** The partition keys of one array differ in this many low bits. */
     static final int KEY_BITS = 22;
 
+    /** The flags of {@link SettlementSchedule}. They outlive the removal of a lock. */
+    static final int SCHEDULED_FLAG = 1 << 24;
+
+    static final int POSTPONED_FLAG = 1 << 25;
+
     /** The low bits of the partition key, above the fallback time. */
     private static final int KEY_AND_FALLBACK_TIME = 0;
 
@@ -25,7 +30,7 @@ final class SlotArray {
     private static final int ID_LOW = 2;
     private static final int LOCK_NUMBER = 3;
     private static final int SEQUENCE = 4;
-    /** The block in the high half and the length in the low half. */
+    /** The block in the high half, and the flags above the length in the low half. */
     private static final int LOCATION = 5;
 
     private static final int NEXT_OFFSET = 6;
@@ -35,6 +40,7 @@ final class SlotArray {
     private static final int PROVEN_ID_WORD = 8;
 
     private static final int STRIDE = 9;
+    private static final int LENGTH_MASK = (1 << 24) - 1;
     private static final int APPENDED_RECORD_BYTES = 40;
     private static final long FREE_SEQUENCE = -1;
     private static final int FALLBACK_TIME_BITS = Long.SIZE - KEY_BITS;
@@ -106,37 +112,58 @@ final class SlotArray {
         return ABSENT;
     }
 
-    /** Returns the first slot that {@link #findSlot} would examine, or {@link #ABSENT}. */
-    int findFirstCandidate(LockKey key) {
-        int hash = hash(key.idHigh(), key.idLow());
-        return getIndexedSlot(findCandidatePosition(hash, getHomePosition(hash)));
+    /**
+     * Returns the first slot that {@link #findSlot} would examine, or else the one that {@link #addSlot} would use if its page
+     * exists. The array must have had a slot.
+     */
+    int predictSlot(int hash) {
+        int slot = getIndexedSlot(findCandidatePosition(hash, getHomePosition(hash)));
+        if (slot != ABSENT) {
+            return slot;
+        }
+        if (!freeSlots.isEmpty()) {
+            return freeSlots.topInt();
+        }
+        return slotLimit % PAGE_SLOTS == 0 ? slotLimit - 1 : slotLimit;
     }
 
-    /** Returns the position in the index at which a search for {@code key} starts. */
-    int getHomePosition(LockKey key) {
-        return getHomePosition(hash(key.idHigh(), key.idLow()));
+    int prefetchArrayHeaders() {
+        return index.length + pageBlocks.length + freeSlots.size();
     }
 
     int prefetchIndexEntry(int position) {
         return index[position];
     }
 
-    /** Reads both cache lines of {@code slot}, which may be {@link #ABSENT}. */
-    long prefetchSlot(int slot) {
-        return slot == ABSENT ? 0 : get(slot, 0) + get(slot, STRIDE - 1);
+    int getPageBlock(int slot) {
+        return pageBlocks[slot / PAGE_SLOTS];
     }
 
-    /** Reads the first cache line of the value of {@code slot}, and those into which a record would be appended. */
-    int prefetchValue(int slot) {
-        int length = slot == ABSENT ? 0 : getValueLength(slot);
-        if (length == 0) {
-            return 0;
+    /** Loads the first {@code count} {@code slots} into the CPU cache, and their values too if {@code includesValues}. */
+    static int prefetchSlots(BlockPool pool, int[] pageBlocks, int[] slots, int count, boolean includesValues) {
+        long[] addresses = new long[3 * count];
+        for (int index = 0; index < count; index++) {
+            addresses[2 * index] = BlockPool.getAddress(pageBlocks[index], getFieldIndex(slots[index], 0));
+            addresses[2 * index + 1] = addresses[2 * index] + (STRIDE - 1) * Long.BYTES;
         }
-        byte[] array = getValueArray(slot);
-        int lastIndex = getValueOffset(slot) + length - 1;
-        return array[getValueOffset(slot)]
-                + array[lastIndex]
-                + array[Math.min(array.length - 1, lastIndex + APPENDED_RECORD_BYTES)];
+        int sum = pool.prefetchBytes(addresses, 2 * count);
+        if (!includesValues) {
+            return sum;
+        }
+        int addressCount = 0;
+        for (int index = 0; index < count; index++) {
+            int pageBlock = pageBlocks[index];
+            long location =
+                    (long) LONG.get(pool.getChunk(pageBlock), getFieldOffset(pageBlock, slots[index], LOCATION));
+            int block = (int) (location >>> Integer.SIZE);
+            int length = (int) location & LENGTH_MASK;
+            int lastIndex = Math.min(length + APPENDED_RECORD_BYTES, BlockPool.getBlockBytes(length) - 2);
+            addresses[addressCount] = BlockPool.getAddress(block, 0);
+            addresses[addressCount + 1] = BlockPool.getAddress(block, length - 1);
+            addresses[addressCount + 2] = BlockPool.getAddress(block, lastIndex);
+            addressCount += 3 * (-length >>> (Integer.SIZE - 1));
+        }
+        return sum + pool.prefetchBytes(addresses, addressCount);
     }
 
     /** Returns the slots in use in {@code [startSlot, endSlot)} whose sequence number exceeds {@code afterSequence}. */
@@ -165,10 +192,15 @@ final class SlotArray {
             pageBlocks = Arrays.copyOf(pageBlocks, 2 * pageBlocks.length);
         }
         if (pageBlocks[pageIndex] == BlockPool.NO_BLOCK) {
-            pageBlocks[pageIndex] = pool.allocateBlock(PAGE_BYTES);
+            int block = pool.allocateBlock(PAGE_BYTES);
+            int offset = BlockPool.getValueOffset(block);
+            Arrays.fill(pool.getChunk(block), offset, offset + PAGE_BYTES, (byte) 0);
+            pageBlocks[pageIndex] = block;
         }
         for (int field = 0; field < STRIDE; field++) {
-            set(slot, field, 0);
+            if (field != LOCATION) {
+                set(slot, field, 0);
+            }
         }
         set(slot, KEY_AND_FALLBACK_TIME, key.partitionKey() << FALLBACK_TIME_BITS);
         set(slot, ID_HIGH, key.idHigh());
@@ -176,7 +208,7 @@ final class SlotArray {
         if (4L * getSize() > 3L * index.length) {
             rebuildIndex(2 * getSize());
         } else {
-            addToIndex(slot);
+            addToIndex(slot, hashSlot(slot));
         }
         return slot;
     }
@@ -270,7 +302,16 @@ final class SlotArray {
     }
 
     int getValueLength(int slot) {
-        return (int) get(slot, LOCATION);
+        return (int) get(slot, LOCATION) & LENGTH_MASK;
+    }
+
+    boolean hasFlag(int slot, int flag) {
+        return (get(slot, LOCATION) & flag) != 0;
+    }
+
+    void setFlag(int slot, int flag, boolean isSet) {
+        long location = get(slot, LOCATION);
+        set(slot, LOCATION, isSet ? location | flag : location & ~flag);
     }
 
     boolean hasValue(int slot, byte[] source, int sourceOffset, int length) {
@@ -313,7 +354,7 @@ final class SlotArray {
             liveBytes += addedBytes;
             block = newBlock;
         }
-        set(slot, LOCATION, (long) block << 32 | length);
+        set(slot, LOCATION, (long) block << 32 | (get(slot, LOCATION) & (SCHEDULED_FLAG | POSTPONED_FLAG)) | length);
     }
 
     private int getBlock(int slot) {
@@ -322,15 +363,19 @@ final class SlotArray {
 
     private void rebuildIndex(int capacity) {
         index = new int[capacity];
+        // The first loop has no branch on a loaded value, so its cache misses overlap.
+        int[] hashes = new int[slotLimit];
         for (int slot = 0; slot < slotLimit; slot++) {
-            if (isUsed(slot)) {
-                addToIndex(slot);
+            hashes[slot] = hashSlot(slot);
+        }
+        for (int slot = 0; slot < slotLimit; slot++) {
+            if (freeSlots.isEmpty() || isUsed(slot)) {
+                addToIndex(slot, hashes[slot]);
             }
         }
     }
 
-    private void addToIndex(int slot) {
-        int hash = hashSlot(slot);
+    private void addToIndex(int slot, int hash) {
         int position = getHomePosition(hash);
         while (index[position] != 0) {
             position = getNextPosition(position);
@@ -363,7 +408,7 @@ final class SlotArray {
         return position;
     }
 
-    private int getHomePosition(int hash) {
+    int getHomePosition(int hash) {
         return Integer.remainderUnsigned(hash, index.length);
     }
 
@@ -387,7 +432,7 @@ final class SlotArray {
         return hash(get(slot, ID_HIGH), get(slot, ID_LOW));
     }
 
-    private int hash(long idHigh, long idLow) {
+    int hash(long idHigh, long idLow) {
         return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(idHigh ^ hashSeed) ^ idLow);
     }
 
@@ -402,6 +447,10 @@ final class SlotArray {
     }
 
     private static int getFieldOffset(int block, int slot, int field) {
-        return BlockPool.getValueOffset(block) + PAGE_PADDING_BYTES + (slot % PAGE_SLOTS * STRIDE + field) * Long.BYTES;
+        return BlockPool.getValueOffset(block) + getFieldIndex(slot, field);
+    }
+
+    private static int getFieldIndex(int slot, int field) {
+        return PAGE_PADDING_BYTES + (slot % PAGE_SLOTS * STRIDE + field) * Long.BYTES;
     }
 }

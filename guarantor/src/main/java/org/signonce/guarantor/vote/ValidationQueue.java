@@ -15,8 +15,10 @@ import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SpendValidator;
+import org.signonce.protocol.VoteTree;
 import org.signonce.protocol.api.guarantor.MarkRequest;
 import org.signonce.protocol.api.guarantor.VoteRequest;
+import org.signonce.protocol.crypto.Hash;
 import org.signonce.runtime.Environment;
 
 /**
@@ -28,9 +30,13 @@ final class ValidationQueue {
 
     sealed interface Result {}
 
-    /** @param refusals a refusal or null for each payment */
+    /**
+     * @param refusals a refusal or null for each payment
+     * @param tree the unsigned tree of the payments without a refusal, if any, which is built here to relieve the event loop
+     */
     @SuppressWarnings("ArrayRecordComponent")
-    record Validated(@Nullable RefusalCode[] refusals) implements Result {}
+    record Validated(
+            @Nullable RefusalCode[] refusals, @Nullable VoteTree tree) implements Result {}
 
     /** The request was dropped. */
     record Overloaded() implements Result {}
@@ -38,8 +44,13 @@ final class ValidationQueue {
     /** A payment that is to be marked has no valid proof of its reversal. */
     record InvalidProof() implements Result {}
 
+    @SuppressWarnings("ArrayRecordComponent")
     private record Request(
-            List<Payment> payments, @Nullable MarkRequest markRequest, long arrivalMillis, Consumer<Result> callback) {}
+            List<Payment> payments,
+            @Nullable RefusalCode[] deferredRefusals,
+            @Nullable MarkRequest markRequest,
+            long arrivalMillis,
+            Consumer<Result> callback) {}
 
     private static final class Client {
         final Deque<Request> requests = new ArrayDeque<>();
@@ -69,9 +80,17 @@ final class ValidationQueue {
                 environment, Duration.ofNanos(config.batchIntervalMicros() * 1_000L), this::startBatches);
     }
 
-    /** Queues {@code payments} if the connection would then hold at most half of the space that the others leave. */
+    /**
+     * Queues {@code payments} if the connection would then hold at most half of the space that the others leave.
+     *
+     * @param deferredRefusals by index in {@code payments}, the refusal that applies if the payment is valid
+     */
     void submit(
-            long connectionId, List<Payment> payments, @Nullable MarkRequest markRequest, Consumer<Result> callback) {
+            long connectionId,
+            List<Payment> payments,
+            @Nullable RefusalCode[] deferredRefusals,
+            @Nullable MarkRequest markRequest,
+            Consumer<Result> callback) {
         Client client = clients.getOrDefault(connectionId, new Client());
         int availableCount = config.maxQueuedSpends() - (queuedSpendCount - client.spendCount);
         if (client.spendCount + payments.size() > availableCount / 2) {
@@ -79,7 +98,8 @@ final class ValidationQueue {
             return;
         }
         clients.put(connectionId, client);
-        client.requests.add(new Request(payments, markRequest, environment.getMonotonicMillis(), callback));
+        client.requests.add(
+                new Request(payments, deferredRefusals, markRequest, environment.getMonotonicMillis(), callback));
         client.spendCount += payments.size();
         queuedSpendCount += payments.size();
         window.recordArrival(connectionId);
@@ -122,10 +142,24 @@ final class ValidationQueue {
             boolean isProven = request.markRequest() == null
                     || start == end
                     || request.markRequest().verifyProofs(parameters);
-            results.add(isProven ? new Validated(Arrays.copyOfRange(refusals, start, end)) : new InvalidProof());
+            results.add(
+                    isProven ? createResult(request, Arrays.copyOfRange(refusals, start, end)) : new InvalidProof());
             start = end;
         }
         return results;
+    }
+
+    private Validated createResult(Request request, @Nullable RefusalCode[] refusals) {
+        List<Hash> spendIds = new ArrayList<>(refusals.length);
+        for (int index = 0; index < refusals.length; index++) {
+            if (refusals[index] == null) {
+                refusals[index] = request.deferredRefusals()[index];
+            }
+            if (refusals[index] == null) {
+                spendIds.add(request.payments().get(index).id());
+            }
+        }
+        return new Validated(refusals, spendIds.isEmpty() ? null : VoteTree.build(parameters.networkId(), spendIds));
     }
 
     private Request takeNextRequest() {

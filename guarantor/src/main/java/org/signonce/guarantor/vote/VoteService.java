@@ -174,7 +174,7 @@ public final class VoteService {
             failRequest(pending);
             return;
         }
-        store.getTable().prefetchLocks(spends);
+        store.getTable().prefetchProvenNumbers(spends);
         IntPredicate isSuspended = follower.getSuspendedCommittees(primary);
         List<Payment> candidates = new ArrayList<>(payments.size());
         // These show whether a lock has paid before, so only a payment that its owner has signed gets one.
@@ -189,7 +189,7 @@ public final class VoteService {
                             primary.getConfiguration(), payment.spend().partitionKey(), lockNumbers);
             pending.lockNumbers()[index] = lockNumbers;
             if (refusal == RefusalCode.PROOF_REQUIRED || refusal == RefusalCode.LOCK_EXPIRED) {
-                deferredRefusals[index] = refusal;
+                deferredRefusals[candidates.size()] = refusal;
             } else {
                 pending.refuse(index, refusal);
             }
@@ -201,19 +201,18 @@ public final class VoteService {
             }
         }
         int[] indexes = pending.getCandidateIndexes();
-        selectQueue(caller).submit(caller.connectionId(), candidates, markRequest, result -> {
+        selectQueue(caller).submit(caller.connectionId(), candidates, deferredRefusals, markRequest, result -> {
             switch (result) {
                 case ValidationQueue.Overloaded _ -> refuseCandidates(pending, RefusalCode.OVERLOADED);
                 case ValidationQueue.InvalidProof _ -> {
                     responder.fail(ErrorCode.INVALID_ARGUMENT, "every payment needs a valid proof of its reversal");
                     openRequestCount--;
                 }
-                case ValidationQueue.Validated(RefusalCode[] codes) -> {
+                case ValidationQueue.Validated(RefusalCode[] codes, VoteTree tree) -> {
                     for (int position = 0; position < indexes.length; position++) {
-                        int index = indexes[position];
-                        pending.refuse(index, codes[position] == null ? deferredRefusals[index] : codes[position]);
+                        pending.refuse(indexes[position], codes[position]);
                     }
-                    recordCandidates(pending, primary);
+                    recordCandidates(pending, primary, tree);
                 }
             }
         });
@@ -262,7 +261,7 @@ public final class VoteService {
         return lockNumbers;
     }
 
-    private void recordCandidates(PendingRequest pending, ShardPrimary primary) {
+    private void recordCandidates(PendingRequest pending, ShardPrimary primary, @Nullable VoteTree validTree) {
         if (primary.isSealed()) {
             refuseCandidates(pending, RefusalCode.UNAVAILABLE);
             return;
@@ -303,18 +302,18 @@ public final class VoteService {
             }
         }
         if (pending.isReversed() ? validIndexes.length == 0 : spends.isEmpty()) {
-            signAndRespond(pending);
+            signAndRespond(pending, null);
             return;
         }
         primary.write(spends, refusingRecords, result -> {
             switch (result) {
-                case DURABLE -> signAndRespond(pending);
+                case DURABLE -> signAndRespond(pending, validTree);
                 case SEALED -> {
                     // The refusal of a reversed spend counts only once its cause is durable.
                     for (int index : pending.isReversed() ? validIndexes : pending.getCandidateIndexes()) {
                         pending.refuse(index, RefusalCode.UNAVAILABLE);
                     }
-                    signAndRespond(pending);
+                    signAndRespond(pending, null);
                 }
                 case FAILED -> failRequest(pending);
             }
@@ -382,11 +381,11 @@ public final class VoteService {
         for (int index : pending.getCandidateIndexes()) {
             pending.refuse(index, code);
         }
-        signAndRespond(pending);
+        signAndRespond(pending, null);
     }
 
     /** Votes for every remaining candidate, whose records must be durable on all members. */
-    private void signAndRespond(PendingRequest pending) {
+    private void signAndRespond(PendingRequest pending, @Nullable VoteTree validTree) {
         List<VoteRefusal> refusals = new ArrayList<>();
         List<SpendRecord> voted = new ArrayList<>(pending.spends().size());
         for (int index = 0; index < pending.refusals().length; index++) {
@@ -404,16 +403,19 @@ public final class VoteService {
                 table != null && table.version() > pending.request().routingVersion();
         pending.responder()
                 .respond(new VoteResponse(
-                        refusals, voted.isEmpty() ? null : signTree(voted), callerIsStale ? table : null));
+                        refusals, voted.isEmpty() ? null : signTree(voted, validTree), callerIsStale ? table : null));
         openRequestCount--;
     }
 
-    private Signature signTree(List<SpendRecord> leaves) {
+    /** Signs {@code validTree} only if it has exactly {@code leaves}, because a valid spend may have met a conflict since. */
+    private Signature signTree(List<SpendRecord> leaves, @Nullable VoteTree validTree) {
         List<Hash> spendIds = new ArrayList<>(leaves.size());
         for (SpendRecord spend : leaves) {
             spendIds.add(spend.spendId());
         }
-        VoteTree tree = VoteTree.build(parameters.networkId(), spendIds);
+        VoteTree tree = validTree != null && validTree.hasLeaves(spendIds)
+                ? validTree
+                : VoteTree.build(parameters.networkId(), spendIds);
         settlements.addSignedTree(tree.getRoot(), leaves);
         return SignedRoot.sign(tree, operatorKey).signature();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SlotArrayTest {
     private record ExpectedSlot(long word, byte[] value) {}
 
-    private record ModeledArray(SlotArray slots, Map<LockKey, ExpectedSlot> expectedSlots) {}
+    private record ModeledArray(SlotArray slots, Map<LockKey, ExpectedSlot> expectedSlots, BitSet expectedFlags) {}
 
     private final BlockPool pool = new BlockPool();
 
@@ -41,7 +42,7 @@ class SlotArrayTest {
     }
 
     private ModeledArray createArray() {
-        return new ModeledArray(new SlotArray(0, 1, pool), new HashMap<>());
+        return new ModeledArray(new SlotArray(0, 1, pool), new HashMap<>(), new BitSet());
     }
 
     private static void changeSlot(ModeledArray array, LockKey key, SplittableRandom random) {
@@ -57,6 +58,11 @@ class SlotArrayTest {
             array.expectedSlots().remove(key);
             return;
         }
+        assertThat(slots.hasFlag(slot, SlotArray.SCHEDULED_FLAG))
+                .isEqualTo(array.expectedFlags().get(slot));
+        assertThat(slots.hasFlag(slot, SlotArray.POSTPONED_FLAG)).isFalse();
+        array.expectedFlags().set(slot, random.nextBoolean());
+        slots.setFlag(slot, SlotArray.SCHEDULED_FLAG, array.expectedFlags().get(slot));
         long word = random.nextLong(Long.MAX_VALUE);
         byte[] value = new byte[random.nextInt(random.nextInt(50) == 0 ? 9_000 : 100)];
         random.nextBytes(value);

@@ -78,6 +78,16 @@ public final class ByteWriter {
     /** Like {@link #writeVarint}, for all 64 bits of {@code value}. */
     public ByteWriter writeUnsignedVarint(long value) {
         reserve(MAX_VARINT_BYTES);
+        if (value >>> 56 == 0) {
+            // Encodes up to 8 bytes at once, without a branch on the length.
+            long bits = (value & 0x000000000fffffffL) | ((value << 4) & 0x0fffffff00000000L);
+            bits = (bits & 0x00003fff00003fffL) | ((bits << 2) & 0x3fff00003fff0000L);
+            bits = (bits & 0x007f007f007f007fL) | ((bits << 1) & 0x7f007f007f007f00L);
+            int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(bits | 1)) & -Byte.SIZE;
+            LONG.set(buffer, size, Long.reverseBytes(bits | (0x8080808080808080L & ((1L << lastByteShift) - 1))));
+            size += (lastByteShift >>> 3) + 1;
+            return this;
+        }
         long remaining = value;
         while ((remaining >>> 7) != 0) {
             buffer[size++] = (byte) (remaining | 0x80);

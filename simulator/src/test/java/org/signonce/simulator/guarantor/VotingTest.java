@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.GuarantorClient;
@@ -116,6 +118,25 @@ class VotingTest extends OperatorFixture {
             assertRefused(RefusalCode.INVALID_SIGNATURE, unsigned);
             assertVoted(payment);
         }
+    }
+
+    @Test
+    void asksForTheProofOfAPaymentThatFollowsOneOfAnotherShard() {
+        splitShard();
+        Map<Boolean, List<Payment>> paymentsByIsLocal = spendEach(createLocks(40), 0).stream()
+                .collect(Collectors.partitioningBy(
+                        sent -> getShard().range().contains(sent.spend().partitionKey())));
+        List<Payment> sent = List.of(
+                paymentsByIsLocal.get(false).getFirst(),
+                VoteRequest.withoutProofs(paymentsByIsLocal.get(true).getFirst()),
+                paymentsByIsLocal.get(true).getLast());
+
+        assertThat(call("n0", GuarantorMethods.VOTE, new VoteRequest(0, sent))
+                        .getOrThrow()
+                        .refusals())
+                .containsExactly(
+                        new VoteRefusal(0, RefusalCode.WRONG_SHARD, null),
+                        new VoteRefusal(1, RefusalCode.PROOF_REQUIRED, null));
     }
 
     private List<RefusalCode> requestWithoutProofs(Payment sent) {
