@@ -136,6 +136,23 @@ final class ScriptedGuarantor {
                 && (!recordsSpends || recorded.add(spend));
     }
 
+    /** Adds a node to the routing table. It votes, and knows the newest table, while this guarantor's first machine is paused. */
+    void addBackup(Simulation simulation) {
+        var backupEndpoint = new Endpoint(endpoint.organization(), endpoint.host() + "-backup", endpoint.port());
+        Network network = simulation.addMachine(backupEndpoint).boot().getNetwork();
+        table = new RoutingTable(
+                table.version() + 1, List.of(endpoint.toAddress(), backupEndpoint.toAddress()), table.routes());
+        network.register(GuarantorMethods.GET_ROUTING_TABLE, (_, _, reply) -> reply.respond(table));
+        network.register(
+                GuarantorMethods.VOTE,
+                (_, request, reply) -> reply.respond(createResponse(
+                        request.payments().stream().map(Payment::spend).toList(), false)));
+    }
+
+    void promoteBackup() {
+        table = new RoutingTable(table.version() + 1, table.addresses(), List.of(new RoutingTable.Route(0, 1)));
+    }
+
     void startRelay(NetworkDirectory directory) {
         new LedgerRelay(environment, directory).registerMethods();
     }

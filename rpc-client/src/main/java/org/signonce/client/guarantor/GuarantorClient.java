@@ -176,12 +176,21 @@ public final class GuarantorClient {
      * Counts a batch in which {@code operator} outlasted the caller's hedge delay. It also fetches the routing table, because a
      * paused primary may be replaced long before its calls time out.
      */
-    public void recordLateRound(PublicKey operator) {
+    public void recordLateRound(PublicKey operator, Duration roundAge) {
         OperatorRouter router = routers.get(operator);
         if (router != null) {
             router.getMetrics().countLateRound();
-            router.refresh();
+            router.recordLateness(roundAge);
         }
+    }
+
+    /**
+     * Returns for how long no node of {@code operator} has answered, or 0 unless that is at least 500 ms since a failed or late vote request.
+     * While the caller repeats this, the operator is polled with requests for its routing table.
+     */
+    public long pollSilenceMillis(PublicKey operator) {
+        OperatorRouter router = routers.get(operator);
+        return router == null ? 0 : router.pollSilenceMillis();
     }
 
     /**

@@ -95,20 +95,24 @@ final class VoteCall {
                 router.getFeatureLevels().getLevel(endpoint) >= GuarantorMethods.COMPACT_ENTRY_LEVEL);
         long sentNanos = environment.getMonotonicNanos();
         Duration timeout = Duration.ofMillis(Math.max(1, deadlineMillis - environment.getMonotonicMillis()));
+        var redirect = new Redirect(endpoint, indexes, attempt);
         environment.getNetwork().call(endpoint, batch.beginRequest(content), timeout, result -> {
-            switch (result) {
-                case CallResult.Success<VoteResponse>(VoteResponse response) -> {
-                    router.getMetrics().recordLatency(environment.getMonotonicNanos() - sentNanos);
-                    handleResponse(content, attempt, response);
+            if (redirect.tryCancel()) {
+                switch (result) {
+                    case CallResult.Success<VoteResponse>(VoteResponse response) -> {
+                        router.recordVoteResponse();
+                        router.getMetrics().recordLatency(environment.getMonotonicNanos() - sentNanos);
+                        handleResponse(endpoint, content, attempt, response);
+                    }
+                    case CallResult.Failure<VoteResponse> failure -> handleFailure(endpoint, indexes, failure.code());
                 }
-                case CallResult.Failure<VoteResponse> failure -> handleFailure(endpoint, indexes, failure.code());
             }
             batch.finishRequest(knownLocks);
         });
     }
 
     private void handleFailure(Endpoint endpoint, BitSet indexes, ErrorCode code) {
-        router.refresh();
+        router.recordFailure();
         if (code == ErrorCode.MALFORMED) {
             // The node may have returned to an older release.
             router.getFeatureLevels().forgetLevel(endpoint);
@@ -122,7 +126,8 @@ final class VoteCall {
         }
     }
 
-    private void handleResponse(VoteBatch.RequestContent request, int attempt, VoteResponse response) {
+    private void handleResponse(
+            Endpoint endpoint, VoteBatch.RequestContent request, int attempt, VoteResponse response) {
         if (response.routingTable() != null) {
             router.update(response.routingTable());
         }
@@ -164,7 +169,7 @@ final class VoteCall {
             deliverAnswer(new VoteAnswer(votes, refusals));
         }
         if (!retryIndexes.isEmpty()) {
-            retryPayments(retryIndexes, retriesAtOnce, attempt);
+            retryPayments(endpoint, retryIndexes, retriesAtOnce, attempt);
         }
     }
 
@@ -180,7 +185,7 @@ final class VoteCall {
     }
 
     /** Without a redirect or a missing proof the shard is between two configurations, so the delay doubles. */
-    private void retryPayments(BitSet indexes, boolean atOnce, int attempt) {
+    private void retryPayments(Endpoint endpoint, BitSet indexes, boolean atOnce, int attempt) {
         long delayMillis = atOnce ? 0 : FIRST_RETRY_DELAY_MILLIS << (attempt - 1);
         if (!atOnce) {
             router.refresh();
@@ -188,7 +193,12 @@ final class VoteCall {
         if (attempt >= MAX_ATTEMPTS || environment.getMonotonicMillis() + delayMillis >= deadlineMillis) {
             deliverAnswer(VoteAnswer.ofRefusals(indexes, RefusalCode.UNAVAILABLE));
         } else {
-            environment.schedule(Duration.ofMillis(delayMillis), () -> sendByShard(indexes, attempt + 1));
+            var redirect = new Redirect(endpoint, indexes, attempt);
+            environment.schedule(Duration.ofMillis(delayMillis), () -> {
+                if (redirect.tryCancel()) {
+                    sendByShard(indexes, attempt + 1);
+                }
+            });
         }
     }
 
@@ -197,5 +207,38 @@ final class VoteCall {
             router.getMetrics().countRefusals(refused.code(), refused.indexes().cardinality());
         }
         callback.accept(answer);
+    }
+
+    /** Sends payments that wait for a node, or for their next attempt there, to their shard's new primary as soon as a table names one. */
+    private final class Redirect implements Runnable {
+        private final Endpoint endpoint;
+        private final BitSet indexes;
+        private final int attempt;
+        private boolean isSent;
+
+        Redirect(Endpoint endpoint, BitSet indexes, int attempt) {
+            this.endpoint = endpoint;
+            this.indexes = indexes;
+            this.attempt = attempt;
+            // Without a table the node is a seed, which answers or redirects by itself.
+            if (attempt < MAX_ATTEMPTS && router.getVersion() > 0) {
+                router.addTableListener(this);
+            }
+        }
+
+        @Override
+        public void run() {
+            int shardIndex = router.findShardIndex(batch.getPartitionKey(indexes.nextSetBit(0)));
+            if (!router.getEndpoint(shardIndex).equals(endpoint) && tryCancel()) {
+                isSent = true;
+                sendByShard(indexes, attempt + 1);
+            }
+        }
+
+        /** Returns false if the payments have gone to another node, which then answers for them. */
+        boolean tryCancel() {
+            router.removeTableListener(this);
+            return !isSent;
+        }
     }
 }

@@ -12,9 +12,10 @@ import org.signonce.protocol.RefusalCode;
  *
  * @param convicted the members whose answers never count
  * @param revoked the members whose votes count only for a spend to its owner, and whose refusals prove nothing
+ * @param skipped the silent members that the round does not ask, which count as failed and never as refusers
  * @param isCompletion whether the purpose is a {@link CollectionPurpose.Completion}
  */
-record TallyRule(Committee committee, MemberSet convicted, MemberSet revoked, boolean isCompletion) {
+record TallyRule(Committee committee, MemberSet convicted, MemberSet revoked, MemberSet skipped, boolean isCompletion) {
     /** Returns the members whose votes do not count for {@code tally}. */
     private MemberSet getExcluded(VoteTally tally) {
         return tally.isToOwner ? convicted : convicted.union(revoked);
@@ -29,7 +30,11 @@ record TallyRule(Committee committee, MemberSet convicted, MemberSet revoked, bo
     }
 
     MemberSet getUnasked(VoteTally tally) {
-        return committee.getMembers().subtract(getExcluded(tally)).subtract(tally.getAsked());
+        return committee
+                .getMembers()
+                .subtract(getExcluded(tally))
+                .subtract(skipped)
+                .subtract(tally.getAsked());
     }
 
     /**
@@ -99,7 +104,8 @@ record TallyRule(Committee committee, MemberSet convicted, MemberSet revoked, bo
             } else if (isCompletion || contradictors.isEmpty() || !isProof(contradictors.union(tally.getAwaited()))) {
                 tally.refuse(tally.hasConflict ? RefusalCode.CONFLICT : getFinalRefusal(tally), /* isProven= */ false);
             }
-        } else if (countOthers(tally.getFailed().union(getExcluded(tally))) < requiredVotes && !awaitsAnswers(tally)) {
+        } else if (countOthers(tally.getFailed().union(skipped).union(getExcluded(tally))) < requiredVotes
+                && !awaitsAnswers(tally)) {
             tally.refuse(RefusalCode.QUORUM_UNAVAILABLE, /* isProven= */ false);
         }
         return tally.isDecided();
@@ -128,7 +134,7 @@ record TallyRule(Committee committee, MemberSet convicted, MemberSet revoked, bo
     }
 
     private boolean awaitsAnswers(VoteTally tally) {
-        return isCompletion && countOthers(tally.getFailed().union(tally.getVoters())) > 0;
+        return isCompletion && countOthers(tally.getFailed().union(skipped).union(tally.getVoters())) > 0;
     }
 
     private int countOthers(MemberSet members) {

@@ -3,6 +3,7 @@ package org.signonce.client.receiver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,12 @@ final class VoteRound<T extends CertificateRequest> {
     /** Fewer roots are verified faster one by one, and cost the event loop less than a hand-over to a worker delays them. */
     private static final int MIN_OFFLOADED_ROOTS = 8;
 
+    /** The votes of a quorum that {@link #isQuorumNear} does not wait for. */
+    private static final int LAST_VOTE_COUNT = 3;
+
+    /** This many silent members remain substitutes, because one that has just restarted is found only by its next poll. */
+    private static final int SILENT_SUBSTITUTE_COUNT = 2;
+
     private final Context context;
     private final Environment environment;
     private final Committee committee;
@@ -69,6 +76,8 @@ final class VoteRound<T extends CertificateRequest> {
 
     /** The time from the round's start to the start of its hedge delay, or null before that. */
     private @Nullable Duration baseLatency;
+
+    private MemberSet skippedMembers = MemberSet.EMPTY;
 
     private boolean isHedged;
     /** The members because of which the round has hedged. */
@@ -159,12 +168,19 @@ final class VoteRound<T extends CertificateRequest> {
         TallyRule rule = createRule();
         MemberSet excluded = rule.getFirstExcluded(table.getTallies());
         if (committee.size() - excluded.size() >= committee.threshold()) {
-            int requiredVotes = context.options.askAllGuarantors() ? committee.size() : 0;
+            int requiredVotes = 0;
             for (VoteTally tally : table.getTallies()) {
                 requiredVotes = Math.max(requiredVotes, tally.requiredVotes);
             }
-            OperatorSelector.Selection selection =
-                    selector.selectMembers(requiredVotes, excluded, rule.isCompletion(), startNanos);
+            List<Integer> silentMembers =
+                    listSilentMembers(committee.getMembers().subtract(excluded), requiredVotes);
+            skippedMembers =
+                    toMemberSet(silentMembers.subList(0, Math.max(0, silentMembers.size() - SILENT_SUBSTITUTE_COUNT)));
+            OperatorSelector.Selection selection = selector.selectMembers(
+                    context.options.askAllGuarantors() ? committee.size() : requiredVotes,
+                    excluded.union(toMemberSet(silentMembers)),
+                    rule.isCompletion(),
+                    startNanos);
             BitSet abandoned = table.findAbandonedIndexes();
             // The requests share one link, and the slowest members decide when the quorum is complete.
             for (int member : selector.sortSlowestFirst(selection.quorum())) {
@@ -175,6 +191,27 @@ final class VoteRound<T extends CertificateRequest> {
             scheduleHedge(Duration.ofMillis(2L * context.options.maxHedgeDelayMillis()));
         }
         advanceRound();
+    }
+
+    /** Returns the silent members, such as those of a lost site, with the longest silence first. It always leaves enough for a quorum. */
+    private List<Integer> listSilentMembers(MemberSet candidates, int requiredVotes) {
+        if (candidates.size() <= requiredVotes + SILENT_SUBSTITUTE_COUNT) {
+            return List.of();
+        }
+        long[] silenceMillis = new long[committee.size()];
+        candidates.stream()
+                .forEach(member -> silenceMillis[member] = context.guarantors.pollSilenceMillis(
+                        committee.operators().get(member)));
+        return candidates.stream()
+                .filter(member -> silenceMillis[member] > 0)
+                .boxed()
+                .sorted(Comparator.comparingLong(member -> -silenceMillis[member]))
+                .limit(candidates.size() - requiredVotes)
+                .toList();
+    }
+
+    private static MemberSet toMemberSet(List<Integer> members) {
+        return members.stream().reduce(MemberSet.EMPTY, MemberSet::with, MemberSet::union);
     }
 
     private void askMember(int member, BitSet candidateIndexes, BitSet abandonedIndexes, boolean isAwaited) {
@@ -287,11 +324,17 @@ final class VoteRound<T extends CertificateRequest> {
             askForShortfall(rule, memberCountsToAsk);
             // A saturated member fails at once.
             advanceRound();
-        } else if (!unverifiedVotes.isEmpty() && (needsVerification || openCallCount == 0)) {
+        } else if (!unverifiedVotes.isEmpty() && (needsVerification || openCallCount == 0 || isQuorumNear())) {
             verifyVotes();
         } else {
             finishStep();
         }
+    }
+
+    /** A worker verifies most votes of a large quorum while the round waits for the slowest members, so that the last votes need none. */
+    private boolean isQuorumNear() {
+        return undecidedCount > 0
+                && unverifiedVotes.size() >= Math.max(MIN_OFFLOADED_ROOTS, committee.threshold() - LAST_VOTE_COUNT);
     }
 
     private void deliverResults(List<CollectionResult<T>> results) {
@@ -392,7 +435,10 @@ final class VoteRound<T extends CertificateRequest> {
         }
         if (!lateMembers.isEmpty()) {
             markCallsAsLate(lateMembers);
-            lateMembers.stream().mapToObj(committee.operators()::get).forEach(context.guarantors::recordLateRound);
+            Duration roundAge = Duration.ofNanos(environment.getMonotonicNanos() - startNanos);
+            lateMembers.stream()
+                    .mapToObj(committee.operators()::get)
+                    .forEach(operator -> context.guarantors.recordLateRound(operator, roundAge));
             context.hedgedRounds.add(isHedged ? 0 : 1);
             hasHedgedTwice = isHedged;
             isHedged = true;
@@ -466,8 +512,10 @@ final class VoteRound<T extends CertificateRequest> {
                         committee,
                         context.registry.getConvictedMembers(committee),
                         context.registry.getRevokedMembers(committee),
+                        skippedMembers,
                         false);
-            case CollectionPurpose.Completion _ -> new TallyRule(committee, MemberSet.EMPTY, MemberSet.EMPTY, true);
+            case CollectionPurpose.Completion _ ->
+                new TallyRule(committee, MemberSet.EMPTY, MemberSet.EMPTY, skippedMembers, true);
         };
     }
 
