@@ -1,4 +1,11 @@
 import type { Hex } from "./codec.js";
+import {
+  computeGatewayId,
+  FULL_PERCENT,
+  type GatewayWeight,
+  SILENT_PERCENT,
+  WEIGHT_VALIDITY_MILLIS,
+} from "./gateway-weights.js";
 import type { RoundTrips } from "./hedge-policy.js";
 import type { Network, Partitioned } from "./network.js";
 import type { PaymentId } from "./objects.js";
@@ -26,11 +33,23 @@ const MAX_URGENT_PROBE_DELAY_MILLIS = 1_000;
 const MAX_SILENCE_MILLIS = 4_000;
 /** A client that sends nothing for this long stops probing, and forgets which gateways have failed. */
 const IDLE_MILLIS = 60_000;
+/** A gateway that is reported silent for longer may restart, so it must answer a probe before it gets payments again. */
+const MAX_REPORTED_SILENCE_MILLIS = 1_000;
+const MIN_PROBED_PERCENT = 10;
+/** Spreads the handshakes of a gateway's terminals over its warm-up. */
+const WARM_UP_PROBE_PROBABILITY = 0.15;
+/** A gateway with a lower weight would delay the payment IDs that it decides. */
+const MIN_HOME_PERCENT = 50;
+/** The least delay of the first repeated measurement. It doubles for each further one. */
+const REMEASUREMENT_DELAY_MILLIS = 10_000;
+/** A lane may really have no gateway in this site. */
+const MAX_REMEASUREMENTS = 4;
 /** A degraded gateway answers, but is warming up or has just refused a payment as unavailable. */
 const STATE_COSTS = { ready: 0, degraded: 4, down: 8 };
 
 type Link = {
   endpoint: Endpoint;
+  gatewayId: Hex;
   group: Endpoint[];
   state: keyof typeof STATE_COSTS;
   /** The shortest one so far. */
@@ -38,7 +57,8 @@ type Link = {
   sampleCount: number;
   lastAnswerMillis: number;
   silenceDeadlineMillis: number;
-  avoidedUntilMillis: number;
+  weightPercent: number;
+  reportedSilentSinceMillis: number;
   isRecovering: boolean;
   /** An idle period has reset the state, and the gateway has not answered since. */
   isFailureForgotten: boolean;
@@ -73,6 +93,7 @@ export class GatewayRouter {
   #standbyLinks: Link[] = [];
   #furtherLinks: Link[] = [];
   #lastUseMillis = performance.now();
+  #weightExpiryMillis = Number.NEGATIVE_INFINITY;
   #isProbingAll = false;
   #isStopped = false;
 
@@ -85,13 +106,15 @@ export class GatewayRouter {
     this.#linksByGroup = this.#groups.map((group) =>
       group.map((endpoint) => ({
         endpoint,
+        gatewayId: computeGatewayId(endpoint),
         group,
         state: "ready",
         roundTripMillis: Number.MAX_VALUE,
         sampleCount: 0,
         lastAnswerMillis: Number.NEGATIVE_INFINITY,
         silenceDeadlineMillis: Number.NEGATIVE_INFINITY,
-        avoidedUntilMillis: Number.NEGATIVE_INFINITY,
+        weightPercent: FULL_PERCENT,
+        reportedSilentSinceMillis: 0,
         isRecovering: false,
         isFailureForgotten: false,
       })),
@@ -116,16 +139,28 @@ export class GatewayRouter {
   #selectAmong(furtherLinks: Link[], subject: Partitioned, excluded: readonly Endpoint[]): Endpoint | undefined {
     this.#lastUseMillis = performance.now();
     const keptLinks = this.#sortKeptLinks(subject);
+    const drawnPercent = Math.floor(Math.random() * FULL_PERCENT);
     // Within one state, an open connection counts most, and then a group of which no member has failed.
     return [...keptLinks, ...furtherLinks]
-      .map(({ endpoint, group, state, avoidedUntilMillis }, index) => ({
-        endpoint,
+      .map((link, index) => ({
+        endpoint: link.endpoint,
         cost:
-          STATE_COSTS[state === "ready" && this.#lastUseMillis < avoidedUntilMillis ? "degraded" : state] +
-          (index < keptLinks.length ? 0 : 2 + Number(excluded.some((other) => group.includes(other)))),
+          STATE_COSTS[this.#getState(link, drawnPercent)] +
+          (index < keptLinks.length ? 0 : 2 + Number(excluded.some((other) => link.group.includes(other)))),
       }))
       .sort((first, second) => first.cost - second.cost)
       .find(({ endpoint }) => !excluded.includes(endpoint))?.endpoint;
+  }
+
+  /** Returns the state for a payment that has drawn `drawnPercent`, which is below the full weight. */
+  #getState(link: Link, drawnPercent: number): Link["state"] {
+    const percent = this.#getWeightPercent(link);
+    if (drawnPercent < percent || link.state === "down") return link.state;
+    return percent === SILENT_PERCENT ? "down" : "degraded";
+  }
+
+  #getWeightPercent(link: Link): number {
+    return performance.now() < this.#weightExpiryMillis ? link.weightPercent : FULL_PERCENT;
   }
 
   /** With several groups the lanes' links alternate with the standbys, so that the second attempt has another site and another group. */
@@ -166,7 +201,13 @@ export class GatewayRouter {
    * accepts the group of one healthy gateway, or else every group.
    */
   createHomeFilter(merchant: Hex): (paymentId: PaymentId) => boolean {
-    const isHealthy = (link: Link) => link.state === "ready" && !link.isFailureForgotten;
+    const isSlow = (link: Link) => this.#getWeightPercent(link) < MIN_HOME_PERCENT;
+    // A decision needs the gateway and one of its peers.
+    const isHealthy = (link: Link) =>
+      link.state === "ready" &&
+      !link.isFailureForgotten &&
+      !isSlow(link) &&
+      this.#links.filter((other) => other.group === link.group && isSlow(other)).length < 2;
     const nearLinks = listNearLinks(this.#laneLinks).filter(isHealthy);
     const links =
       nearLinks.length > 0
@@ -205,7 +246,25 @@ export class GatewayRouter {
     for (const { endpoint } of pendingLinks) this.recordSilence(endpoint, startMillis);
     this.#isProbingAll = false;
     this.#selectNearest();
+    void this.#remeasureDistantLanes();
     return this.#links.filter(({ state }) => state !== "down").length;
+  }
+
+  /** A gateway that was slow during `probeAll` seems distant, and one in another site would get its payments for good. */
+  async #remeasureDistantLanes(): Promise<void> {
+    const listDistantLinks = () => {
+      const nearLinks = listNearLinks(this.#links);
+      const isDistant = (link: Link) => this.#laneLinks.includes(link) && !nearLinks.includes(link);
+      return this.#laneGroups.filter((members) => members.some(isDistant)).flat();
+    };
+    for (let index = 0; index < MAX_REMEASUREMENTS && !this.#isStopped && listDistantLinks().length > 0; index++) {
+      await sleepInBackground((1 + this.#selectionOffset) * (REMEASUREMENT_DELAY_MILLIS << index));
+      if (performance.now() - this.#lastUseMillis >= IDLE_MILLIS) continue;
+      for (const link of listDistantLinks()) {
+        link.sampleCount = Math.min(link.sampleCount, 1);
+        void this.#checkLink(link);
+      }
+    }
   }
 
   getRoundTrips(firstGateway: Endpoint | undefined): RoundTrips {
@@ -216,9 +275,28 @@ export class GatewayRouter {
     };
   }
 
-  /** Treats a ready gateway as degraded. A slow gateway answers probes, so they do not end this. */
-  avoidUntil(gateway: Endpoint, endMillis: number): void {
-    this.#getLink(gateway).avoidedUntilMillis = endMillis;
+  getWeightPercent(gateway: Endpoint): number {
+    return this.#getWeightPercent(this.#getLink(gateway));
+  }
+
+  /** Replaces the earlier weights, and returns whether a gateway has fallen silent. It ignores unknown gateways. */
+  recordWeights(weights: readonly GatewayWeight[]): boolean {
+    const nowMillis = performance.now();
+    let hasFallenSilent = false;
+    for (const link of this.#links) {
+      const wasSilent = this.#getWeightPercent(link) === SILENT_PERCENT;
+      link.weightPercent = weights.find(({ gatewayId }) => gatewayId === link.gatewayId)?.percent ?? FULL_PERCENT;
+      if (link.weightPercent !== SILENT_PERCENT) continue;
+      const downMillis = link.reportedSilentSinceMillis + MAX_REPORTED_SILENCE_MILLIS;
+      if (!wasSilent) {
+        link.reportedSilentSinceMillis = nowMillis;
+        hasFallenSilent = true;
+      } else if (link.state === "ready" && nowMillis >= downMillis && this.#listKeptLinks().includes(link)) {
+        this.recordSilence(link.endpoint, downMillis);
+      }
+    }
+    this.#weightExpiryMillis = nowMillis + WEIGHT_VALIDITY_MILLIS;
+    return hasFallenSilent;
   }
 
   recordAnswer(gateway: Endpoint): void {
@@ -248,7 +326,7 @@ export class GatewayRouter {
   }
 
   async #checkLink(link: Link): Promise<void> {
-    if (link.isRecovering || this.#isStopped) return;
+    if (link.isRecovering || this.#isStopped || this.#isProbeUseless(link)) return;
     link.isRecovering = true;
     await this.#probeGateway(link, true);
     link.isRecovering = false;
@@ -267,11 +345,22 @@ export class GatewayRouter {
       if (performance.now() - this.#lastUseMillis >= IDLE_MILLIS) {
         link.isFailureForgotten = true;
         link.state = "ready";
-      } else {
+      } else if (!this.#isProbeUseless(link)) {
         await this.#probeGateway(link, true);
       }
     }
     link.isRecovering = false;
+  }
+
+  /**
+   * A probe of a paused gateway would time out and close the connection. One that is warming up has a low weight, and gets
+   * only the probe that opens the connection, at a random time.
+   */
+  #isProbeUseless(link: Link): boolean {
+    const percent = this.#getWeightPercent(link);
+    if (percent >= MIN_PROBED_PERCENT || this.#areAllDown()) return false;
+    if (percent === SILENT_PERCENT || link.state === "degraded") return true;
+    return link.state === "down" && Math.random() >= WARM_UP_PROBE_PROBABILITY;
   }
 
   async #probeGateway(link: Link, isBackground: boolean): Promise<void> {

@@ -15,6 +15,7 @@ import {
 } from "./codec.js";
 import { hashCodec, keyCodec, signatureCodec } from "./crypto.js";
 import { GatewayRouter, KEPT_GATEWAYS } from "./gateway-router.js";
+import { type GatewayWeight, gatewayWeightsCodec, SILENT_PERCENT } from "./gateway-weights.js";
 import { HedgePolicy } from "./hedge-policy.js";
 import { type Capture, captureCodec, isHold } from "./holds.js";
 import { splitIntoChunks } from "./ledger.js";
@@ -30,7 +31,6 @@ import {
   signedSpendCodec,
   spendCodec,
 } from "./objects.js";
-import { OverloadFailover } from "./overload-failover.js";
 import { paymentCodec } from "./payment-codec.js";
 import { isRetryable, type RefusalCode, refusalCodeCodec } from "./refusals.js";
 import { type Deadline, retryUntil } from "./retry.js";
@@ -43,6 +43,7 @@ const ATTEMPT_TIMEOUT_MILLIS = 5_000;
 const RELEASE_TIMEOUT_MILLIS = 6_000;
 export const MAX_RELEASE_ORDERS = 32;
 const PROBE_TIMEOUT_MILLIS = 10_000;
+const WEIGHT_QUERY_INTERVAL_MILLIS = 10_000;
 /** The gateway's timeout is shorter by this much, so that its answer to a late payment does not count as silence. */
 const REPLY_MARGIN_MILLIS = 10;
 const SETTLEMENT_STATES = [
@@ -153,6 +154,16 @@ const SUBMIT_PAYMENTS_WITH_ADVICE = {
   request: struct({ requests: paymentRequestsCodec, followedPercent: count }),
   response: struct({ outcomes: list(paymentOutcomeCodec), admitPercent: count }),
 };
+export const SUBMIT_PAYMENTS_WITH_WEIGHTS = {
+  ...SUBMIT_PAYMENTS_WITH_ADVICE,
+  id: 435,
+  response: struct({
+    outcomes: list(paymentOutcomeCodec),
+    admitPercent: count,
+    weights: gatewayWeightsCodec,
+    allowsHedges: bool,
+  }),
+};
 const GET_PENDING_REASONS = { id: 485, request: list(signedSpendCodec), response: list(optional(refusalCodeCodec)) };
 const paymentFields = { signedSpend: signedSpendCodec, locks: list(provenLockCodec) };
 const REVERSE_PAYMENTS = defineSettlementMethod(
@@ -209,7 +220,7 @@ export function parseCredential(apiKey: string): Credential {
 export type GatewayOptions = {
   /** The organization whose gateways to use. A terminal needs it if the network has several. A wallet's default is all. */
   acquirer?: string;
-  /** The usual silence after which a payment also goes to a second gateway. Default: 150. */
+  /** The longest usual silence after which a payment also goes to a second gateway. Default: 150. */
   hedgeDelayMillis?: number;
 };
 
@@ -228,7 +239,10 @@ export class GatewayClient {
   readonly #throttle = new TapThrottle();
   readonly #failedReleaseGateways: Endpoint[] = [];
   readonly #hedgePolicy: HedgePolicy;
-  readonly #failover: OverloadFailover;
+  /** One for each payment in flight. It hedges the payment if a gateway that it waits for is reported silent. */
+  readonly #silenceListeners = new Set<() => void>();
+  #hasWeights = false;
+  #nextWeightQueryMillis = Number.NEGATIVE_INFINITY;
   #isLastPaymentAccepted = false;
   #lastSpend: Spend | undefined;
 
@@ -237,13 +251,12 @@ export class GatewayClient {
     readonly transport: Transport,
     readonly options: GatewayOptions,
   ) {
-    this.#hedgePolicy = new HedgePolicy(options.hedgeDelayMillis ?? 150);
+    this.#hedgePolicy = new HedgePolicy(options.hedgeDelayMillis);
     this.router = new GatewayRouter(network, options.acquirer, {
       sendProbe: (gateway, isBackground) =>
         transport.call(gateway, { ...SUBMIT_PAYMENTS, isBackground }, [], PROBE_TIMEOUT_MILLIS),
       closeIdleConnection: (gateway) => transport.closeIdleConnection?.(gateway),
     });
-    this.#failover = new OverloadFailover(this.router);
   }
 
   /** Decides whether to take one more tap: not while no gateway answers, and in an overload only the advised share. */
@@ -275,7 +288,10 @@ export class GatewayClient {
     const canDetectSilence = isTap && deadline.remainingMillis > defaultDelayMillis;
     const askedGateways: Endpoint[] = [];
     const timers: NodeJS.Timeout[] = [];
-    let activeCount = 0;
+    const awaitedGateways = new Set<Endpoint>();
+    let handleSilence = () => {};
+    /** The first attempt's latency if it has ended while a hedge was open, and otherwise 0. */
+    let hedgedLatencyMillis = 0;
     let isHedged = false;
     let result: PaymentOutcome | undefined;
     this.#lastSpend = spend;
@@ -289,7 +305,7 @@ export class GatewayClient {
       };
       const finishAtDeadline = () => finishPayment({ kind: "timed_out" }, askedGateways);
       const handleOutcome = (gateway: Endpoint, outcome: PaymentOutcome) => {
-        activeCount--;
+        awaitedGateways.delete(gateway);
         // If the hedge was accepted, the advice of the first gateway concerns only its own fault.
         if (result?.kind === "accepted" && isTimeout(outcome) && gateway === askedGateways[0])
           this.#throttle.recordAdvice(ADMIT_ALL);
@@ -298,24 +314,29 @@ export class GatewayClient {
         if (outcome.kind === "accepted" || (outcome.kind === "refused" && !isRetryable(outcome.code))) {
           return finishPayment(outcome, askedGateways.slice(0, askedGateways.indexOf(gateway)));
         }
-        const hasTimeLeft = deadline.remainingMillis > 2 * REPLY_MARGIN_MILLIS;
+        const mayRepeat = deadline.remainingMillis > 2 * REPLY_MARGIN_MILLIS && this.#allowsSecondAttempt(gateway);
         // Another gateway would meet a conflict at the same operators.
-        const isPendingEarly = outcome.kind === "pending" && outcome.reason !== "conflict" && hasTimeLeft;
+        const isPendingEarly = outcome.kind === "pending" && outcome.reason !== "conflict" && mayRepeat;
         if (!isTap || isPendingEarly || hasCode(outcome, "unavailable", "no_time_bound")) startAttempt();
         // A gateway that drains the backlog of its pause refuses taps for which its peers have capacity.
-        else if (hasCode(outcome, "overloaded") && hasTimeLeft && !this.#throttle.needsAdvice) startHedge();
-        if (activeCount === 0) finishPayment(outcome, []);
+        else if (hasCode(outcome, "overloaded") && mayRepeat && !this.#throttle.needsAdvice) startHedge();
+        if (awaitedGateways.size === 0) finishPayment(outcome, []);
       };
       const startHedge = () => {
         if (!isHedged) startAttempt();
         isHedged = true;
+      };
+      const hedgeSilentGateway = () => {
+        if (isHedged || result !== undefined) return;
+        this.#hedgePolicy.recordHedgeStart();
+        startHedge();
       };
       const startAttempt = () => {
         const gateway =
           askedGateways.length < KEPT_GATEWAYS ? this.router.selectGateway(spend, askedGateways) : undefined;
         if (gateway === undefined) return;
         askedGateways.push(gateway);
-        activeCount++;
+        awaitedGateways.add(gateway);
         const sentMillis = performance.now();
         this.#askGateway(gateway, request, deadline).then(
           (outcome) => {
@@ -327,9 +348,12 @@ export class GatewayClient {
             if (isTap && hasCode(outcome, "unavailable", "no_time_bound")) this.router.recordUnavailable(gateway);
             // The latency of an overtaken gateway would end the hedging that has just saved a payment.
             else if (isTap && result?.kind !== "accepted") this.#recordLatency(outcome, latencyMillis, deadline);
-            if (isTap && gateway === askedGateways[0] && !hasCode(outcome, "unavailable", "no_time_bound")) {
-              const isShortOfCapacity = hasCode(outcome, "overloaded") || isTimeout(outcome);
-              this.#failover.recordAnswer(gateway, isShortOfCapacity, this.#throttle.admitPercent < ADMIT_ALL);
+            if (gateway === askedGateways[0]) {
+              const hasWastedHedge = isHedged && result?.kind !== "accepted";
+              this.#hedgePolicy.recordPayment(hasWastedHedge);
+              hedgedLatencyMillis = hasWastedHedge ? latencyMillis : 0;
+            } else if (outcome.kind === "accepted" && hedgedLatencyMillis > 0) {
+              this.#hedgePolicy.recordWastedHedgeLatency(latencyMillis, hedgedLatencyMillis);
             }
             handleOutcome(gateway, outcome);
             // Only a failed tap counts: an attempt also fails when another wins.
@@ -344,6 +368,12 @@ export class GatewayClient {
       };
       if (deadline.remainingMillis === 0) return finishAtDeadline();
       startAttempt();
+      if (isTap) this.#queryWeights(askedGateways[0] as Endpoint);
+      handleSilence = () => {
+        if ([...awaitedGateways].some((gateway) => this.router.getWeightPercent(gateway) === SILENT_PERCENT))
+          hedgeSilentGateway();
+      };
+      this.#silenceListeners.add(handleSilence);
       const hedgeDelayMillis = this.#hedgePolicy.computeDelayMillis(
         this.router.getRoundTrips(askedGateways[0]),
         deadline.remainingMillis,
@@ -352,12 +382,12 @@ export class GatewayClient {
       timers.push(
         setTimeout(finishAtDeadline, deadline.remainingMillis),
         setTimeout(() => {
-          if (!isHedged) this.#hedgePolicy.recordHedgeStart();
-          startHedge();
+          if ([...awaitedGateways].some((gateway) => this.#allowsSecondAttempt(gateway))) hedgeSilentGateway();
         }, hedgeDelayMillis),
       );
     }).finally(() => {
       for (const timer of timers) clearTimeout(timer);
+      this.#silenceListeners.delete(handleSilence);
     });
   }
 
@@ -458,6 +488,31 @@ export class GatewayClient {
     return outcomes ?? [];
   }
 
+  #allowsSecondAttempt(gateway: Endpoint): boolean {
+    return this.#hedgePolicy.allowsSecondAttempt(this.router.getWeightPercent(gateway));
+  }
+
+  /** Asks `gateway` whether all gateways give weights, unless that is known or has been asked recently. */
+  #queryWeights(gateway: Endpoint): void {
+    if (this.#hasWeights || performance.now() < this.#nextWeightQueryMillis) return;
+    this.#nextWeightQueryMillis = performance.now() + WEIGHT_QUERY_INTERVAL_MILLIS;
+    const method = { ...SUBMIT_PAYMENTS_WITH_WEIGHTS, isBackground: true };
+    const query = { requests: [], followedPercent: ADMIT_ALL };
+    this.transport
+      .call(gateway, method, query, WEIGHT_QUERY_INTERVAL_MILLIS)
+      // If the call fails, a later tap repeats it.
+      .then(
+        (reply) => this.#applyWeights(reply),
+        () => {},
+      );
+  }
+
+  #applyWeights({ weights, allowsHedges }: { weights: readonly GatewayWeight[]; allowsHedges: boolean }): void {
+    this.#hasWeights = true;
+    this.#hedgePolicy.recordPermission(allowsHedges);
+    if (this.router.recordWeights(weights)) for (const listener of this.#silenceListeners) listener();
+  }
+
   #recordLatency(outcome: PaymentOutcome, latencyMillis: number, deadline: Deadline): void {
     if (deadline.remainingMillis === 0) return;
     const isOverloaded = this.#throttle.needsAdvice;
@@ -473,8 +528,14 @@ export class GatewayClient {
       flags: encodeFlags(payment),
       timeoutMillis: Math.max(1, timeoutMillis - REPLY_MARGIN_MILLIS),
     }));
-    if (!this.#throttle.needsAdvice) return this.transport.call(gateway, SUBMIT_PAYMENTS, requests, timeoutMillis);
     const advised = { requests, followedPercent: this.#throttle.admitPercent };
+    if (this.#hasWeights) {
+      const reply = await this.transport.call(gateway, SUBMIT_PAYMENTS_WITH_WEIGHTS, advised, timeoutMillis);
+      this.#applyWeights(reply);
+      this.#throttle.recordAdvice(reply.admitPercent);
+      return reply.outcomes;
+    }
+    if (!this.#throttle.needsAdvice) return this.transport.call(gateway, SUBMIT_PAYMENTS, requests, timeoutMillis);
     const reply = await this.transport.call(gateway, SUBMIT_PAYMENTS_WITH_ADVICE, advised, timeoutMillis);
     this.#throttle.recordAdvice(reply.admitPercent);
     return reply.outcomes;

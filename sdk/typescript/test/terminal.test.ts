@@ -272,26 +272,6 @@ test("hedging resumes once an overload has ended", async (context) => {
   assert.deepEqual(await submitTap(terminal, { timeoutMillis: 10_000 }), ACCEPTED);
 });
 
-test("the next tap goes to another gateway after a refusal for overload", async (context) => {
-  const outcomes = [OVERLOADED];
-  const reply = () => ({ outcomes: [outcomes.shift() ?? ACCEPTED], admitPercent: 100 });
-  const { terminal, transport } = await openTerminal(context, {
-    [SUBMIT]: () => reply().outcomes,
-    [SUBMIT_WITH_ADVICE]: reply,
-  });
-  const nowMillis = performance.now();
-  context.mock.method(performance, "now", () => nowMillis);
-
-  await submitTap(terminal);
-  await submitTap(terminal);
-
-  const [refusing, hedged, next] = [...transport.getCalls(SUBMIT), ...transport.getCalls(SUBMIT_WITH_ADVICE)].map(
-    ({ port }) => port,
-  );
-  assert.notDeepEqual(hedged, refusing);
-  assert.deepEqual(next, hedged);
-});
-
 test("a gateway that is slower than the others does not end hedging", async (context) => {
   const replies: (() => unknown)[] = [];
   const { terminal } = await openTerminal(context, { [SUBMIT]: () => replies.shift()?.() }, createDirectory(), 1);

@@ -26,6 +26,8 @@ import {
 } from "@signonce/sdk";
 
 const [SUBMIT_PAYMENTS, REVERSE_PAYMENTS] = [400, 405];
+/** A terminal also submits with the methods whose replies carry advice and weights. */
+const SUBMISSION_METHODS = [SUBMIT_PAYMENTS, 430, 435];
 const TIMEOUT_MILLIS = 120_000;
 const TAP_OPTIONS = { timeoutMillis: 20_000, includeCertificate: true };
 const [clusterDirectory = "", apiKeyFile = ""] = process.argv.slice(2);
@@ -43,8 +45,9 @@ class InterceptingTransport extends TlsTransport {
 
   override call<Q, R>(endpoint: Endpoint, method: Method<Q, R>, request: Q, timeoutMillis: number): Promise<R> {
     const forward = () => super.call(endpoint, method, request, timeoutMillis);
-    const isProbe = method.id === SUBMIT_PAYMENTS && (request as unknown[]).length === 0;
-    return isProbe ? forward() : this.intercept(method.id, forward);
+    if (!SUBMISSION_METHODS.includes(method.id)) return this.intercept(method.id, forward);
+    const requests = Array.isArray(request) ? request : (request as { requests: unknown[] }).requests;
+    return requests.length === 0 ? forward() : this.intercept(SUBMIT_PAYMENTS, forward);
   }
 }
 

@@ -47,7 +47,7 @@ final class GatewayLink {
     /** From best to worst. */
     enum State {
         READY,
-        /** It answers, but is warming up, has just refused a payment as unavailable, or is {@linkplain OverloadFailover avoided}. */
+        /** It answers, but is warming up or has just refused a payment as unavailable. */
         DEGRADED,
         /** It is silent, unreachable or takes no payments. */
         DOWN
@@ -62,7 +62,6 @@ final class GatewayLink {
     private long roundTripMillis = Long.MAX_VALUE;
     private long lastAnswerMillis = Long.MIN_VALUE;
     private long silenceDeadlineMillis = Long.MIN_VALUE;
-    private long avoidedUntilMillis = Long.MIN_VALUE;
     private int weightPercent = GatewayWeight.FULL_PERCENT;
     private long weightExpiryMillis;
     private long reportedSilentSinceMillis;
@@ -79,14 +78,13 @@ final class GatewayLink {
     }
 
     State getState() {
-        return state == State.READY && environment.getMonotonicMillis() < avoidedUntilMillis ? State.DEGRADED : state;
+        return state;
     }
 
     /** Returns the state for a payment that has drawn {@code drawnPercent}, which is below the full weight. */
     State getState(int drawnPercent) {
-        State current = getState();
-        if (drawnPercent < getWeightPercent() || current == State.DOWN) {
-            return current;
+        if (drawnPercent < getWeightPercent() || state == State.DOWN) {
+            return state;
         }
         return isReportedSilent() ? State.DOWN : State.DEGRADED;
     }
@@ -123,6 +121,11 @@ final class GatewayLink {
         return roundTripMillis;
     }
 
+    /** Like {@link #getRoundTripMillis}, but 0 before the first. */
+    long getKnownRoundTripMillis() {
+        return roundTripMillis == Long.MAX_VALUE ? 0 : roundTripMillis;
+    }
+
     /** Returns whether it is not ready for a reason other than a short silence. */
     boolean hasFailed() {
         return state != State.READY && environment.getMonotonicMillis() >= silenceDeadlineMillis;
@@ -143,11 +146,6 @@ final class GatewayLink {
             state = State.DEGRADED;
         }
         scheduleRecovery(backoff.nextDelay());
-    }
-
-    /** A slow gateway answers probes, so they do not end this. */
-    void avoidUntil(long endMillis) {
-        avoidedUntilMillis = endMillis;
     }
 
     /** One late payment must not move all traffic away from a gateway that has answered others since {@code sinceMillis}. */

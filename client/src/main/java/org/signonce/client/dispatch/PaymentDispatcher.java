@@ -11,9 +11,9 @@ import java.util.function.Consumer;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
-import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
 import org.signonce.protocol.api.gateway.PaymentRequest;
+import org.signonce.protocol.api.gateway.WeightedOutcomes;
 import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.Endpoint;
@@ -41,8 +41,6 @@ public final class PaymentDispatcher {
     private final TapThrottle throttle;
     private final WeightFollower follower;
     private final HedgePolicy hedgePolicy;
-    private final HedgeBudget hedgeBudget;
-    private final OverloadFailover failover;
     private final long hedgeDelayMillis;
     private final SequencedMap<GatewayLink, Call> unsentCalls = new LinkedHashMap<>();
     private final Set<Call> unansweredCalls = new LinkedHashSet<>();
@@ -61,7 +59,6 @@ public final class PaymentDispatcher {
         private boolean isHedged;
         private boolean isFinished;
         private boolean isAccepted;
-        private boolean isCancelled;
 
         /** The first attempt's latency if it has ended while a hedge was open, and otherwise 0. */
         private long hedgedLatencyMillis;
@@ -76,7 +73,6 @@ public final class PaymentDispatcher {
 
         /** Stops further attempts and suppresses the callback. An attempt that was sent may still be accepted. */
         public void cancel() {
-            isCancelled = !isFinished;
             isFinished = true;
         }
 
@@ -98,9 +94,7 @@ public final class PaymentDispatcher {
         this.client = new GatewayClient(environment, 2 * REPLY_MARGIN_MILLIS + LATE_REPLY_MILLIS);
         this.throttle = new TapThrottle(environment);
         this.follower = new WeightFollower(environment, throttle, this::applyWeights);
-        this.failover = new OverloadFailover(environment);
-        this.hedgePolicy = new HedgePolicy(environment, router, hedgeDelayMillis);
-        this.hedgeBudget = new HedgeBudget(environment);
+        this.hedgePolicy = new HedgePolicy(environment::getMonotonicMillis, hedgeDelayMillis);
         this.hedgeDelayMillis = hedgeDelayMillis;
     }
 
@@ -176,18 +170,21 @@ public final class PaymentDispatcher {
     }
 
     /** The payments that wait for a gateway which has fallen silent are hedged at once. */
-    private void applyWeights(List<GatewayWeight> weights) {
-        if (router.recordWeights(weights)) {
+    private void applyWeights(WeightedOutcomes reply) {
+        hedgePolicy.recordPermission(reply.allowsHedges());
+        if (router.recordWeights(reply.weights())) {
             unansweredCalls.stream()
                     .filter(call -> call.link.isReportedSilent())
                     .forEach(Call::hedgeDispatches);
         }
     }
 
-    /** Without weights, only second attempts show which gateway is slow. A reduced weight shows that another gateway has capacity. */
-    private boolean allowsSecondAttempt(GatewayLink link) {
-        boolean mayHelp = follower.allowsHedges() || link.getWeightPercent() < GatewayWeight.FULL_PERCENT;
-        return !follower.isEnabled() || (mayHelp && hedgeBudget.allowsHedge());
+    private HedgePolicy.RoundTrips getRoundTrips(GatewayLink firstLink) {
+        long maxMillis = 0;
+        for (GatewayLink link : router.listKeptLinks()) {
+            maxMillis = Math.max(maxMillis, link.getKnownRoundTripMillis());
+        }
+        return new HedgePolicy.RoundTrips(firstLink.getKnownRoundTripMillis(), maxMillis);
     }
 
     /**
@@ -279,7 +276,9 @@ public final class PaymentDispatcher {
             unansweredCount = requests.size();
             scheduleTimer(
                     sentMillis,
-                    sentMillis + hedgePolicy.computeDelayMillis(link, remainingMillis, throttle.needsAdvice()));
+                    sentMillis
+                            + hedgePolicy.computeDelayMillis(
+                                    getRoundTrips(link), remainingMillis, throttle.needsAdvice()));
             if (!requests.isEmpty()) {
                 unansweredCalls.add(this);
                 client.submitPaymentsWithAdvice(link.endpoint, requests, follower, this::handleOutcome);
@@ -304,7 +303,7 @@ public final class PaymentDispatcher {
         private void handleTimer(long hedgeMillis) {
             long nowMillis = environment.getMonotonicMillis();
             expireDispatches(nowMillis);
-            if (nowMillis >= hedgeMillis && allowsSecondAttempt(link)) {
+            if (nowMillis >= hedgeMillis && hedgePolicy.allowsSecondAttempt(link.getWeightPercent())) {
                 hedgeDispatches();
             }
             scheduleTimer(nowMillis, nowMillis >= hedgeMillis ? Long.MAX_VALUE : hedgeMillis);
@@ -348,19 +347,10 @@ public final class PaymentDispatcher {
             }
             if (link.endpoint.equals(dispatch.gateways.getFirst())) {
                 boolean hasWastedHedge = dispatch.isHedged && !dispatch.isAccepted;
-                hedgeBudget.recordPayment(hasWastedHedge);
+                hedgePolicy.recordPayment(hasWastedHedge);
                 dispatch.hedgedLatencyMillis = hasWastedHedge ? nowMillis - sentMillis : 0;
             } else if (outcome.isAccepted() && dispatch.hedgedLatencyMillis > 0) {
-                hedgeBudget.recordWastedHedgeLatency(nowMillis - sentMillis, dispatch.hedgedLatencyMillis);
-            }
-            if (!isUnavailable
-                    && follower.allowsHedges()
-                    && dispatch.request.credential() != null
-                    && link.endpoint.equals(dispatch.gateways.getFirst())) {
-                failover.recordAnswer(
-                        link,
-                        refusal == RefusalCode.OVERLOADED || (isTimeout(outcome) && !dispatch.isCancelled),
-                        throttle.getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL);
+                hedgePolicy.recordWastedHedgeLatency(nowMillis - sentMillis, dispatch.hedgedLatencyMillis);
             }
             if (isTimeout(outcome) && dispatch.isAccepted && link.endpoint.equals(dispatch.gateways.getFirst())) {
                 // Another gateway had capacity, so the advice of this one concerns only its own fault.
@@ -376,7 +366,8 @@ public final class PaymentDispatcher {
                 dispatch.finish(outcome);
             } else {
                 boolean mayRepeat = dispatch.deadlineMillis - nowMillis > 2 * REPLY_MARGIN_MILLIS
-                        && (dispatch.request.credential() == null || allowsSecondAttempt(link));
+                        && (dispatch.request.credential() == null
+                                || hedgePolicy.allowsSecondAttempt(link.getWeightPercent()));
                 // A gateway that drains the backlog of its pause refuses taps for which its peers have capacity.
                 boolean needsHedge = refusal == RefusalCode.OVERLOADED
                         && dispatch.request.credential() != null

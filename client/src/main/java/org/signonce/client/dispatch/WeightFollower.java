@@ -1,11 +1,9 @@
 package org.signonce.client.dispatch;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.gateway.GatewayClient;
-import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.WeightedOutcomes;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -17,30 +15,14 @@ final class WeightFollower implements GatewayClient.AdviceFollower {
 
     private final Environment environment;
     private final TapThrottle throttle;
-    private final Consumer<List<GatewayWeight>> weightListener;
+    private final Consumer<WeightedOutcomes> weightListener;
     private boolean isEnabled;
-    private long hedgesForbiddenUntilMillis = Long.MIN_VALUE;
     private long nextQueryMillis = Long.MIN_VALUE;
 
-    WeightFollower(Environment environment, TapThrottle throttle, Consumer<List<GatewayWeight>> weightListener) {
+    WeightFollower(Environment environment, TapThrottle throttle, Consumer<WeightedOutcomes> weightListener) {
         this.environment = environment;
         this.throttle = throttle;
         this.weightListener = weightListener;
-    }
-
-    boolean isEnabled() {
-        return isEnabled;
-    }
-
-    boolean allowsHedges() {
-        return environment.getMonotonicMillis() >= hedgesForbiddenUntilMillis;
-    }
-
-    private void handleReply(WeightedOutcomes reply) {
-        hedgesForbiddenUntilMillis = reply.allowsHedges()
-                ? Long.MIN_VALUE
-                : environment.getMonotonicMillis() + GatewayLink.WEIGHT_VALIDITY_MILLIS;
-        weightListener.accept(reply.weights());
     }
 
     /** Asks {@code gateway} whether weights are available, unless that is known or has been asked recently. */
@@ -52,14 +34,14 @@ final class WeightFollower implements GatewayClient.AdviceFollower {
         new GatewayClient(environment).fetchWeights(gateway, QUERY_INTERVAL, result -> {
             if (result instanceof CallResult.Success<WeightedOutcomes>(WeightedOutcomes reply)) {
                 isEnabled = true;
-                handleReply(reply);
+                weightListener.accept(reply);
             }
         });
     }
 
     @Override
     public @Nullable Consumer<WeightedOutcomes> findWeightListener() {
-        return isEnabled ? this::handleReply : null;
+        return isEnabled ? weightListener : null;
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.signonce.client.terminal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,6 +83,7 @@ class PaymentDispatcherTest {
     @Test
     void leavesAGatewayThatAloneStaysOverloadedAfterAFailedTap() {
         Endpoint slowGateway = fixture.selectGateway();
+        gateways.weightPercentByGateway = Map.of(slowGateway, 3);
         gateways.admitPercentByGateway.put(slowGateway, 20);
         gateways.outcomeByGateway.put(slowGateway, OVERLOADED);
         gateways.paymentOutcome = OVERLOADED;
@@ -93,12 +95,10 @@ class PaymentDispatcherTest {
     }
 
     @Test
-    void returnsToItsGatewayIfAnotherAdvisesAgainstTapsToo() {
+    void staysAtItsGatewayIfAllAdviseAgainstTaps() {
         Endpoint ownGateway = fixture.selectGateway();
         gateways.admitPercent = 20;
         gateways.paymentOutcome = OVERLOADED;
-        dispatchPayment();
-        assertThat(fixture.selectGateway()).isNotEqualTo(ownGateway);
 
         for (int index = 0; index < 5; index++) {
             dispatchPayment();
