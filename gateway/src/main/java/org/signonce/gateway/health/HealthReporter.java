@@ -73,6 +73,7 @@ public final class HealthReporter {
     private final List<Endpoint> otherLaneGateways;
     private final Map<Endpoint, Long> tailLatencyMillisByGateway = new HashMap<>();
     private final WeightController controller;
+    private final LoopDelayMonitor loopDelay;
     private boolean isTicking;
     private boolean isHedgeUseful = true;
     private int tapCount;
@@ -133,9 +134,11 @@ public final class HealthReporter {
                 .filter(gateway -> !members.contains(gateway))
                 .toList();
         this.controller = new WeightController(deadlineMillis);
+        this.loopDelay = new LoopDelayMonitor(environment);
     }
 
     public void start() {
+        loopDelay.start();
         environment.getNetwork().register(HealthReport.METHOD, (_, report, responder) -> {
             handleReport(report);
             responder.respond((long) getTailLatencyMillis());
@@ -236,6 +239,14 @@ public final class HealthReporter {
             controller.updateWeight(
                     isReady.getAsBoolean(), Math.min(computePeerMillis(), computeBackupMillis(backupLanes)));
         }
+        double excessFactor = loopDelay.computeExcessFactor(listLoadedPeers());
+        if (excessFactor > 1) {
+            controller.reduceStarvedWeight(excessFactor, silentMask != 0);
+            if (silentMask != 0) {
+                // The heartbeats would show this some 200 ms later, and until then the lane would have no backups.
+                slowHeartbeatsUntilMillis = nowMillis + SLOW_HEARTBEAT_MEMORY_MILLIS;
+            }
+        }
         sendReport(
                 new HealthReport(
                         ownId,
@@ -246,7 +257,15 @@ public final class HealthReporter {
                         nowMillis < slowHeartbeatsUntilMillis),
                 isReportedSilent || !backupLanes.isEmpty());
         isHedgeUseful = 2 * countFastMembers() > peers.size() + 1 || Integer.bitCount(silentMask) == peers.size();
-        environment.schedule(TICK_INTERVAL, this::runTick);
+        loopDelay.scheduleSample(TICK_INTERVAL, this::runTick);
+    }
+
+    /** Returns the peers with at least half of this gateway's weight. Another one may be quicker only because it has less to do. */
+    private List<Endpoint> listLoadedPeers() {
+        return peers.stream()
+                .filter(peer -> peer.report != null && 2 * peer.report.weightPercent() >= controller.getPercent())
+                .map(peer -> peer.endpoint)
+                .toList();
     }
 
     /** A peer whose first heartbeat is not overdue yet counts as fast, because a terminal follows a ban on hedges until its next reply. */

@@ -18,6 +18,15 @@ final class WeightController {
     /** These payments show when the gateway has recovered. */
     static final int MIN_PERCENT = 3;
 
+    /** Starvation lowers the weight to this. Other gateways then ask this one last about payment IDs. */
+    private static final int STARVED_PERCENT = 35;
+
+    /** Applies instead while a peer is silent, because every payment of the third gateway then needs this one's outbox. */
+    private static final int INDISPENSABLE_PERCENT = 10;
+
+    /** After starvation has lowered the weight that far, it rises by 1 in each of this many updates. */
+    private static final int SLOW_UPDATE_COUNT = 20;
+
     private static final int INCREASE_PERCENT = 3;
 
     /** Applies while no other gateway has capacity. */
@@ -40,6 +49,7 @@ final class WeightController {
     private final int deadlineMillis;
     private final LatencyMoments recent = new LatencyMoments();
     private final LatencyMoments sinceUpdate = new LatencyMoments();
+    private int remainingSlowUpdateCount;
     private int percent = GatewayWeight.FULL_PERCENT;
 
     WeightController(int deadlineMillis) {
@@ -65,12 +75,23 @@ final class WeightController {
         return percent;
     }
 
+    /** {@code excessFactor} is that of {@link LoopDelayMonitor#computeExcessFactor}. */
+    void reduceStarvedWeight(double excessFactor, boolean hasSilentPeer) {
+        int minPercent = Math.min(percent, hasSilentPeer ? INDISPENSABLE_PERCENT : STARVED_PERCENT);
+        percent = Math.max(minPercent, (int) (percent / (excessFactor * excessFactor)));
+        // A shorter delay may be the start of one that the peers share.
+        if (percent <= STARVED_PERCENT) {
+            remainingSlowUpdateCount = SLOW_UPDATE_COUNT;
+        }
+    }
+
     /**
      * Call this once in each {@link #UPDATE_INTERVAL_MILLIS}.
      *
      * @param alternativeMillis the tail latency at the best gateway that could take the payments
      */
     void updateWeight(boolean isReady, long alternativeMillis) {
+        int previousPercent = percent;
         double tailMillis = getTailLatencyMillis();
         double targetMillis = Math.max(SAFE_SHARE * deadlineMillis, (double) alternativeMillis);
         if (!isReady && alternativeMillis < UNREADY_MILLIS) {
@@ -84,6 +105,10 @@ final class WeightController {
             // Only new late taps lower the weight, or one short stall would do so in each update that remembers it.
             double factor = Math.clamp(targetMillis / tailMillis, MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR);
             percent = Math.max(MIN_PERCENT, (int) (factor * percent));
+        }
+        if (remainingSlowUpdateCount > 0) {
+            remainingSlowUpdateCount--;
+            percent = Math.min(percent, previousPercent + 1);
         }
         recent.applyDecay(DECAY_FACTOR);
         sinceUpdate.applyDecay(0);

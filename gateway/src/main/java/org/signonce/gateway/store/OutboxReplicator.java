@@ -168,7 +168,7 @@ final class OutboxReplicator {
             if (localLatency.isLate()
                     || firstPeer.latency.isLate()
                     || firstPeer.latency.isUnsteady(environment.getMonotonicMillis())) {
-                sendToUnaskedPeers();
+                sendDuplicates();
             } else if (nearestPeer.latency.needsProbe(environment.getMonotonicMillis())) {
                 send(nearestPeer);
             }
@@ -210,6 +210,14 @@ final class OutboxReplicator {
                 hedgeTimer.cancel();
                 callback.accept(hasEnoughCopies);
             }
+        }
+
+        /** A silent peer gets the record only after the hedge delay. */
+        private void sendDuplicates() {
+            long nowMillis = environment.getMonotonicMillis();
+            List.copyOf(unaskedPeers).stream()
+                    .filter(peer -> !peer.latency.isSilent(nowMillis))
+                    .forEach(this::send);
         }
 
         private void sendToUnaskedPeers() {

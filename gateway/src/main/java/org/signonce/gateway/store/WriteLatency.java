@@ -15,7 +15,16 @@ public final class WriteLatency {
 
     private static final long UNSTEADY_MILLIS = 3_000;
 
+    /** Exceeds the time slices that a starved host withholds. */
+    private static final long SILENCE_MILLIS = 150;
+
+    private static final long NO_WRITE = Long.MAX_VALUE;
+
     private double usualMillis;
+
+    /** The start of the first write that no success has followed. */
+    private long firstUnansweredMillis = NO_WRITE;
+
     private long unsteadyUntilMillis = Long.MIN_VALUE;
     private long nextProbeMillis = Long.MIN_VALUE;
     private int openWriteCount;
@@ -50,6 +59,7 @@ public final class WriteLatency {
          */
         public void recordSuccess(long nowMillis, boolean wasAwaited) {
             closeWrite();
+            firstUnansweredMillis = NO_WRITE;
             long latencyMillis = nowMillis - startMillis;
             if (latencyMillis < usualMillis) {
                 usualMillis -= (usualMillis - latencyMillis) / 64;
@@ -74,6 +84,7 @@ public final class WriteLatency {
     /** {@code roundTripMillis} is a lower bound on the latency, which applies until there are enough samples. */
     public Write startWrite(long nowMillis, long roundTripMillis) {
         openWriteCount++;
+        firstUnansweredMillis = Math.min(firstUnansweredMillis, nowMillis);
         nextProbeMillis = nowMillis + MIN_PROBE_INTERVAL_MILLIS;
         long expectedMillis = Math.max(roundTripMillis, Math.round(usualMillis));
         return new Write(
@@ -87,6 +98,11 @@ public final class WriteLatency {
     /** Returns whether a recent write was late. A host that withholds CPU time lets most writes be in time. */
     boolean isUnsteady(long nowMillis) {
         return nowMillis < unsteadyUntilMillis;
+    }
+
+    /** Returns whether a write is open and none has succeeded for long. A further one would only wait behind it. */
+    boolean isSilent(long nowMillis) {
+        return openWriteCount > 0 && firstUnansweredMillis < nowMillis - SILENCE_MILLIS;
     }
 
     public boolean needsProbe(long nowMillis) {
