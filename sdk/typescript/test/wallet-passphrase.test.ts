@@ -48,6 +48,10 @@ test("a wallet with a passphrase stores its key only as encrypted PKCS #8", asyn
   await assert.rejects(readPublicKey(directory), { code: "passphrase_required" });
   await assert.rejects(readPublicKey(directory, OTHER_PASSPHRASE), { code: "wrong_passphrase" });
   assert.equal(await readPublicKey(directory, `${PASSPHRASE.normalize("NFD")}\r\n`), wallet.publicKey);
+
+  const openSslKey = key.export({ type: "pkcs8", format: "pem", cipher: "aes-256-cbc", passphrase: `${PASSPHRASE}\r` });
+  writeFileSync(join(directory, "owner.key"), openSslKey);
+  assert.equal(await readPublicKey(directory, PASSPHRASE), wallet.publicKey);
 });
 
 test("an interrupted creation continues with its encrypted key", async () => {

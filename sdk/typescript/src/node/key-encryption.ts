@@ -50,8 +50,8 @@ export function decodeSeed(path: string, text: string, passphrase: string | unde
   if (passphrase === undefined) {
     throw new PassphraseError("passphrase_required", `${path} is encrypted; pass the option passphrase`);
   }
-  // Another program, such as OpenSSL, encrypts without normalizing the passphrase.
-  for (const candidate of new Set([normalizePassphrase(passphrase), passphrase])) {
+  // OpenSSL normalizes nothing, and keeps the CR of a passphrase file.
+  for (const candidate of new Set([normalizePassphrase(passphrase), passphrase, `${passphrase}\r`])) {
     let key: KeyObject;
     try {
       key = createPrivateKey({ key: text, passphrase: candidate });

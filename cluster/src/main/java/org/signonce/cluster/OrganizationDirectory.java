@@ -81,8 +81,9 @@ public record OrganizationDirectory(Path path) {
         });
     }
 
-    /** Replaces the CA by the next one. */
+    /** Replaces the CA by the next one, with the encryption that the CA has now. */
     public void promoteNextAuthority() throws IOException {
+        findNextAuthority().orElseThrow().write(path.resolve(NEXT_AUTHORITY_FILE), path.resolve(AUTHORITY_FILE));
         Files.move(path.resolve(NEXT_AUTHORITY_FILE), path.resolve(AUTHORITY_FILE), StandardCopyOption.ATOMIC_MOVE);
         AtomicFiles.syncPath(path);
     }

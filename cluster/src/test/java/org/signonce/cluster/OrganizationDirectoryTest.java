@@ -1,7 +1,6 @@
 package org.signonce.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,9 +29,7 @@ class OrganizationDirectoryTest {
         boolean isEncrypted = KeyEncryption.isEncrypted(Files.readString(caFile));
 
         assertThat(promotedCertificate).isEqualTo(nextCertificate);
-        expectFailure(
-                "a resumed replace-ca writes an encrypted ca.pem in plain text",
-                () -> assertThat(isEncrypted).isTrue());
+        assertThat(isEncrypted).isTrue();
     }
 
     /** Returns the certificate of the CA after the replacement. */

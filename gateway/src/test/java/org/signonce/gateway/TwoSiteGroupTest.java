@@ -40,9 +40,7 @@ class TwoSiteGroupTest {
                 .get("signonce_gateway_outbox_reachable_peers{outbox=\"certificates\"}");
 
         assertThat(submitPayment(0)).isEqualTo(PaymentOutcome.ACCEPTED);
-        expectFailure(
-                "OutboxWithoutPeer fires for a group in two sites that accepts payments",
-                () -> assertThat(peerCount).isPositive());
+        assertThat(peerCount).isPositive();
     }
 
     private PaymentOutcome submitPayment(int gatewayIndex) {

@@ -63,8 +63,8 @@ final class LedgerMetrics {
                     partition -> partition.getView().getPolicy().rulesVersion()),
             new Gauge(
                     "open_committees",
-                    "Committees of which the ledger creates locks",
-                    countCommittees(NetworkPolicy.CommitteeState.OPEN)),
+                    "Open committees with a quorum of unrevoked keys, in which wallets create locks",
+                    partition -> partition.getView().getRegistry().countActiveCommittees()),
             new Gauge(
                     "underbonded_committees",
                     "Committees that are closed because a bond is below the minimum",

@@ -90,6 +90,11 @@ class LeakedVotingKeyTest {
             CLUSTER.runCommand("operator", "revoke-key", name).requireSuccess();
         }
         assertThat(CLUSTER.runCommand("committee", "list").stdout()).containsPattern("1 +2-of-3 +no_quorum +1 +0 ");
+        assertThat(CLUSTER.runCommand("policy", "show").stdout()).containsPattern("Active committees +none");
+        ClusterExtension.waitUntil(
+                "the gauge of the alert NoActiveCommittee is 0",
+                () -> NodeProbe.fetchPage(CLUSTER.getDeployment().getNode("ledger-0-0"), "/metrics")
+                        .contains("\nsignonce_ledger_open_committees 0.0\n"));
     }
 
     private static Path registerIdentity() throws Exception {

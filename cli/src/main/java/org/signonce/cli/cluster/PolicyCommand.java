@@ -105,6 +105,7 @@ public final class PolicyCommand {
     private static void printPolicy(RegistryOptions options, RegistryClient registry) {
         NetworkPolicy policy = registry.fetchPolicy();
         LockLimit limit = registry.fetchLockLimit();
+        List<Integer> inactiveIds = registry.fetchRegistry().retiredCommitteeIds();
         var view = new PolicyView(
                 policy.minQuorumOverlap(),
                 policy.minBond(),
@@ -114,7 +115,7 @@ public final class PolicyCommand {
                 policy.rulesHeight(),
                 policy.committees().stream()
                         .map(NetworkPolicy.CommitteeStatus::committeeId)
-                        .filter(policy::isOpen)
+                        .filter(committeeId -> !inactiveIds.contains(committeeId))
                         .toList());
         var table = new TextTable("Floor on 2k - n", String.valueOf(view.minQuorumOverlap()));
         table.addRow("Minimum bond", view.minBond());

@@ -127,7 +127,10 @@ public final class Outbox {
         rebuilder.start();
         registerGauge("entries", "Unfinished outbox entries, with copies held for peers.", store::getRecordCount);
         registerGauge("bytes", "Log bytes from the oldest unfinished entry on.", store::getRetainedBytes);
-        registerGauge("reachable_peers", "Peers that can store a copy.", replicator::countReachablePeers);
+        registerGauge(
+                "reachable_peers",
+                "Peers that can store a copy.",
+                () -> Math.max(replicator.countReachablePeers(), canStoreCopy() ? 1 : 0));
         lastTickMillis = environment.getMonotonicMillis();
         runPeriodicTasks();
     }
@@ -209,7 +212,12 @@ public final class Outbox {
 
     /** Returns whether there is capacity for a new record and a peer to store its copy. */
     public boolean isWritable() {
-        return capacity.hasCapacity() && replicator.isAvailable(processor != null && !processor.isStalled());
+        return capacity.hasCapacity() && canStoreCopy();
+    }
+
+    /** A peer in this site suffices while the ledger gives receipts. */
+    private boolean canStoreCopy() {
+        return replicator.isAvailable(processor != null && !processor.isStalled());
     }
 
     /** Returns whether this disk holds its share of the group's records, so that another disk may be replaced. */

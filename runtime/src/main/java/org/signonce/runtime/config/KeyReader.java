@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.signonce.protocol.crypto.SigningKey;
 
 /**
@@ -113,10 +112,10 @@ public final class KeyReader {
         return decrypted;
     }
 
-    /** Another program, such as OpenSSL, encrypts without normalizing the passphrase. */
     private static Optional<Decrypted> tryPassphrases(Path file, String text, List<String> passphrases) {
         try {
-            return Stream.concat(passphrases.stream().map(Passphrases::normalizeText), passphrases.stream())
+            return passphrases.stream()
+                    .flatMap(Passphrases::listVariants)
                     .distinct()
                     .flatMap(passphrase -> KeyEncryption.tryDecryptText(text, passphrase).stream()
                             .map(plainText -> new Decrypted(plainText, passphrase)))

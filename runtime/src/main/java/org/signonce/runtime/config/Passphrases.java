@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads and checks passphrases. No message contains one. */
 public final class Passphrases {
@@ -15,6 +17,10 @@ public final class Passphrases {
 
     private static final int MIN_LENGTH = 12;
     private static final int MAX_FILE_BYTES = 1 << 16;
+
+    /** What {@code String.prototype.trim} removes in the TypeScript SDK. */
+    private static final Pattern SURROUNDING_SPACE =
+            Pattern.compile("^%1$s++|(?<!%1$s)%1$s++\\z".formatted("[\\s\\p{Z}\\uFEFF]"));
 
     private Passphrases() {}
 
@@ -65,7 +71,21 @@ public final class Passphrases {
 
     /** Removes what differs invisibly between keyboards and editors: surrounding white space, and the composition of accents. */
     static String normalizeText(String passphrase) {
-        return Normalizer.normalize(passphrase, Normalizer.Form.NFC).strip();
+        return SURROUNDING_SPACE
+                .matcher(Normalizer.normalize(passphrase, Normalizer.Form.NFC))
+                .replaceAll("");
+    }
+
+    /**
+     * Returns the texts with which a user of {@code passphrase} may have encrypted a file. Release 0.5.0 kept a no-break space. OpenSSL
+     * normalizes nothing, and keeps the CR of a passphrase file.
+     */
+    static Stream<String> listVariants(String passphrase) {
+        return Stream.of(
+                normalizeText(passphrase),
+                Normalizer.normalize(passphrase, Normalizer.Form.NFC).strip(),
+                passphrase,
+                passphrase + "\r");
     }
 
     private static Optional<String> findVariable(String name) {

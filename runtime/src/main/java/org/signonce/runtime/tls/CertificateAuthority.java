@@ -156,7 +156,9 @@ public final class CertificateAuthority {
         builder.addExtension(
                 Extension.keyUsage, true, new KeyUsage(isAuthority ? KeyUsage.keyCertSign : KeyUsage.digitalSignature));
         if (!hosts.isEmpty()) {
+            // RFC 5280 allows no final dot in a DNS name, and clients remove it from the URL's host.
             GeneralName[] names = hosts.stream()
+                    .map(host -> host.replaceFirst("\\.$", ""))
                     .map(host -> new GeneralName(
                             IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
                     .toArray(GeneralName[]::new);

@@ -1,7 +1,6 @@
 package org.signonce.runtime.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,9 +21,15 @@ class KeyReaderTest {
         boolean isDecrypted = canDecrypt(keyFile, PASSPHRASE + "\u00A0");
 
         assertThat(canDecrypt(keyFile, PASSPHRASE + " ")).isTrue();
-        expectFailure(
-                "a no-break space after a passphrase counts in Java, but not in TypeScript",
-                () -> assertThat(isDecrypted).isTrue());
+        assertThat(isDecrypted).isTrue();
+    }
+
+    @Test
+    void readsAKeyWhosePassphraseKeptItsNoBreakSpace(@TempDir Path directory) {
+        Path keyFile = writeKeyFile(directory, PASSPHRASE + "\u00E4\u00A0");
+
+        assertThat(canDecrypt(keyFile, " " + PASSPHRASE + "a\u0308\u00A0")).isTrue();
+        assertThat(canDecrypt(keyFile, PASSPHRASE + "a\u00A0")).isFalse();
     }
 
     /** With {@code -pass file:}, OpenSSL on Linux keeps the CR as a part of the passphrase. */
@@ -36,9 +41,7 @@ class KeyReaderTest {
         boolean isDecrypted = canDecrypt(keyFile, Passphrases.readFile(passphraseFile));
 
         assertThat(canDecrypt(keyFile, PASSPHRASE + "\r")).isTrue();
-        expectFailure(
-                "OpenSSL and the commands read a passphrase file with CR LF differently",
-                () -> assertThat(isDecrypted).isTrue());
+        assertThat(isDecrypted).isTrue();
     }
 
     private static Path writeKeyFile(Path directory, String exactPassphrase) {

@@ -71,20 +71,24 @@ public final class RegistryReplica {
         return identities;
     }
 
-    /**
-     * Lists as retired every committee that is not open or has fewer than k unrevoked members, so that wallets of every release
-     * leave it.
-     */
+    /** Lists as retired every committee that is not active, so that wallets of every release leave it. */
     public Registry describe() {
         return createRegistry(committeesById.values().stream()
-                .filter(committee -> getState(committee) != NetworkPolicy.CommitteeState.OPEN
-                        || committee.size()
-                                        - committee
-                                                .findMembers(identities::isRevoked)
-                                                .size()
-                                < committee.threshold())
+                .filter(committee -> !isActive(committee))
                 .map(Committee::id)
                 .toList());
+    }
+
+    public long countActiveCommittees() {
+        return committeesById.values().stream().filter(this::isActive).count();
+    }
+
+    /** Returns whether {@code committee} is open and has k unrevoked members. */
+    private boolean isActive(Committee committee) {
+        return getState(committee) == NetworkPolicy.CommitteeState.OPEN
+                && committee.size()
+                                - committee.findMembers(identities::isRevoked).size()
+                        >= committee.threshold();
     }
 
     public NetworkPolicy.CommitteeState getState(Committee committee) {
