@@ -1,6 +1,7 @@
 package org.signonce.guarantor.control;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.signonce.guarantor.control.admin.OperatorStatus;
 import org.signonce.guarantor.control.admin.OperatorStatus.ShardState;
 import org.signonce.guarantor.control.admin.ShardRequest;
 import org.signonce.guarantor.map.Leadership;
+import org.signonce.guarantor.map.NodeEntry;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardId;
 import org.signonce.guarantor.map.ShardMap;
@@ -23,6 +25,8 @@ import org.signonce.guarantor.reconfiguration.ReconfigurationPlan;
 import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps an operator's shards signing, replicated and evenly spread. Every node runs one, and it acts while its node leads
@@ -30,6 +34,8 @@ import org.signonce.runtime.rpc.CallResult;
  * any number of concurrent controllers.
  */
 public final class Controller {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
     /** How long the first placement waits for nodes that have not started, so that it is even. */
     private static final long GENESIS_TIMEOUT_MILLIS = 60_000;
     /** How long rebalancing leaves the result of an administrator's request alone. */
@@ -38,6 +44,11 @@ public final class Controller {
     private static final long CLOSED_RETRY_MILLIS = 2_000;
     private static final long FAILED_RETRY_MILLIS = 200;
     private static final long VOLUNTARY_RETRY_MILLIS = 2_000;
+
+    /** A slow leader replaces itself if it has failed to hand over for this long. */
+    private static final long HANDOVER_TIMEOUT_MILLIS = 1_500;
+
+    private static final long HANDOVER_INTERVAL_MILLIS = 10_000;
 
     private final Environment environment;
     private final ControllerConfig config;
@@ -58,6 +69,7 @@ public final class Controller {
     private boolean stopped;
     private long nextVoluntaryMillis = Long.MIN_VALUE;
     private long nextRebalanceMillis = Long.MIN_VALUE;
+    private long handoverMillis = Long.MIN_VALUE;
 
     /**
      * Creates a controller. {@code committeeIds} are the operator's committees, whose keys a split divides evenly. It lets no shard span
@@ -223,7 +235,7 @@ public final class Controller {
     }
 
     private NodeMonitor createMonitor() {
-        return new NodeMonitor(environment, config, this::handleLivenessChange);
+        return new NodeMonitor(environment, config, this::handleLivenessChange, this::replaceSlowMembers);
     }
 
     /** Starts a failover without waiting for the next tick, once it can be planned with every node's state. */
@@ -251,6 +263,9 @@ public final class Controller {
         }
         if (map != null && !learned.nodes().equals(map.nodes())) {
             nextRebalanceMillis = Long.MIN_VALUE;
+        }
+        if (map != null) {
+            monitor.getSlowNodeDetector().recordAssignments(map, learned);
         }
         map = learned;
         List<ShardId> shardIds =
@@ -295,6 +310,57 @@ public final class Controller {
                         .ifPresent(plan -> runner.startOperation(OperationKind.FAILOVER, plan, 0));
             }
         }
+    }
+
+    /** Moves all shards off the slow nodes at once. Unlike a failover, a move copies while its shard still signs. */
+    private void replaceSlowMembers() {
+        ShardMap current = findActiveMap().orElse(null);
+        if (current == null || environment.getMonotonicMillis() < nextVoluntaryMillis) {
+            return;
+        }
+        SlowNodeDetector detector = monitor.getSlowNodeDetector();
+        List<String> slowNodeIds = detector.listSlowNodes();
+        for (String slowNodeId : slowNodeIds) {
+            for (ShardConfiguration shard : current.shards()) {
+                if (shard.findMember(slowNodeId).isEmpty()
+                        || runner.isBusy(shard.range())
+                        || !monitor.isServing(shard)) {
+                    continue;
+                }
+                Optional<ReconfigurationPlan> plan = createPlanner(current).planSlowMemberMove(shard, slowNodeId);
+                if (plan.isPresent() && handOverIfSlow(current, slowNodeIds)) {
+                    return;
+                }
+                if (startIfPresent(OperationKind.REPAIR, plan)) {
+                    LOG.warn(
+                            "member {} of shard {} is slow: delay_micros={}",
+                            slowNodeId,
+                            shard.getId(),
+                            detector.getPersistentMicros(slowNodeId));
+                }
+            }
+        }
+    }
+
+    /** A slow leader would add its delay to each step of every pause. Returns whether another node is about to lead. */
+    private boolean handOverIfSlow(ShardMap current, List<String> slowNodeIds) {
+        String leaderId = leadership.findLeaderNodeId();
+        long nowMillis = environment.getMonotonicMillis();
+        if (leaderId != null
+                && slowNodeIds.contains(leaderId)
+                && runner.listRunning().isEmpty()
+                && handoverMillis <= nowMillis - HANDOVER_INTERVAL_MILLIS) {
+            SlowNodeDetector detector = monitor.getSlowNodeDetector();
+            List<String> candidateIds = current.nodes().stream()
+                    .filter(node -> !node.draining() && detector.canReplace(node.nodeId(), leaderId))
+                    .map(NodeEntry::nodeId)
+                    .sorted(Comparator.comparingLong(detector::getMeanMicros))
+                    .toList();
+            if (leadership.tryTransferLeadership(candidateIds)) {
+                handoverMillis = nowMillis;
+            }
+        }
+        return handoverMillis > nowMillis - HANDOVER_TIMEOUT_MILLIS;
     }
 
     /** Starts at most one operation that can wait, and only while nothing is being repaired. */

@@ -10,6 +10,7 @@ import org.signonce.protocol.Arguments;
  * @param replicationFactor members of each shard; a value below 3 applies only until three nodes are up
  * @param pollIntervalMillis time between two status requests to a node
  * @param failureTimeoutMillis a node that leaves a status request unanswered for this long is replaced in its shards
+ * @param slowMemberDelayMillis a node whose mean delay stays above this, and far above its peers', is replaced in its shards
  * @param copyBytesPerSecond the rate at which a new member copies a shard that still signs
  * @param rebalanceDelayMillis how long all nodes must be stable before shards are rebalanced or split
  * @param splitVotesPerSecond the least rate at which a shard counts as hot
@@ -25,6 +26,7 @@ public record ControllerConfig(
         int replicationFactor,
         int pollIntervalMillis,
         int failureTimeoutMillis,
+        int slowMemberDelayMillis,
         long copyBytesPerSecond,
         int rebalanceDelayMillis,
         int splitVotesPerSecond,
@@ -47,6 +49,7 @@ public record ControllerConfig(
             3,
             250,
             1_500,
+            10,
             16L << 20,
             15_000,
             DEFAULT_SPLIT_VOTES_PER_SECOND,
@@ -59,6 +62,7 @@ public record ControllerConfig(
         Arguments.requireInRange("replication_factor", replicationFactor, 1, ShardConfiguration.MAX_MEMBERS);
         Arguments.requirePositive("poll_interval_millis", pollIntervalMillis);
         Arguments.requirePositive("failure_timeout_millis", failureTimeoutMillis);
+        Arguments.requirePositive("slow_member_delay_millis", slowMemberDelayMillis);
         Arguments.requirePositive("copy_bytes_per_second", copyBytesPerSecond);
         Arguments.requirePositive("rebalance_delay_millis", rebalanceDelayMillis);
         Arguments.requirePositive("split_votes_per_second", splitVotesPerSecond);

@@ -24,6 +24,8 @@ import org.signonce.runtime.rpc.CallResult;
 final class NodeMonitor {
     private static final long RATE_WINDOW_MILLIS = 5_000;
     private static final long AVOIDANCE_MILLIS = 15_000;
+    /** An operator that has cast no vote for this long is not asked for its delays. */
+    private static final long IDLE_MILLIS = 2_000;
     /** A connection that breaks once is retried before the node counts as down. */
     private static final int MAX_CONNECTION_FAILURES = 2;
 
@@ -54,9 +56,13 @@ final class NodeMonitor {
     private final Map<String, NodeState> nodes = new TreeMap<>();
     private final Map<ShardId, ShardLoad> loads = new HashMap<>();
     private final Runnable onLivenessChange;
+    private final SlowNodeDetector slowNodes;
+    private long voteTotal;
+    private long lastVoteMillis = Long.MIN_VALUE;
     private long lastChangeMillis;
 
-    NodeMonitor(Environment environment, ControllerConfig config, Runnable onLivenessChange) {
+    NodeMonitor(Environment environment, ControllerConfig config, Runnable onLivenessChange, Runnable onSlowNode) {
+        this.slowNodes = new SlowNodeDetector(environment, config, onSlowNode);
         this.onLivenessChange = onLivenessChange;
         this.environment = environment;
         this.config = config;
@@ -68,6 +74,21 @@ final class NodeMonitor {
         loads.keySet()
                 .retainAll(map.shards().stream().map(ShardConfiguration::getId).toList());
         map.nodes().forEach(node -> pollNode(node, map));
+        long previousVoteTotal = voteTotal;
+        voteTotal = map.shards().stream()
+                .flatMap(shard -> findPrimaryReplica(shard).stream())
+                .mapToLong(ReplicaStatus::voteCount)
+                .sum();
+        if (voteTotal != previousVoteTotal) {
+            lastVoteMillis = environment.getMonotonicMillis();
+        }
+        if (lastVoteMillis > environment.getMonotonicMillis() - IDLE_MILLIS) {
+            map.nodes().stream().filter(node -> isUp(node.nodeId())).forEach(slowNodes::pollNode);
+        }
+    }
+
+    SlowNodeDetector getSlowNodeDetector() {
+        return slowNodes;
     }
 
     /**

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.signonce.guarantor.reconfiguration.ReconfigurationPlan.Child;
 import org.signonce.protocol.KeyRange;
 
@@ -63,6 +64,39 @@ record Placement(List<Shard> shards, List<String> preferredNodeIds, List<String>
                 && members.contains(currentNodeIds.getFirst())
                 && preferredNodeIds.contains(currentNodeIds.getFirst());
         return Optional.of(keepsPrimary ? withPrimary(members, currentNodeIds.getFirst()) : withIdlestPrimary(members));
+    }
+
+    /** Returns this placement with {@code isAvoided} nodes in the reserve. */
+    Placement withAvoidedNodes(Predicate<String> isAvoided) {
+        return new Placement(
+                shards,
+                preferredNodeIds.stream().filter(isAvoided.negate()).toList(),
+                Stream.concat(preferredNodeIds.stream().filter(isAvoided), reserveNodeIds.stream())
+                        .toList(),
+                memberCount);
+    }
+
+    /**
+     * Returns {@code currentNodeIds} with a node that {@code hasRoom} and {@code isFaster} in place of {@code slowNodeId}. If there is
+     * none, a slow primary swaps with a faster backup, which needs no copy and takes most of its load.
+     */
+    Optional<List<String>> replaceSlowMember(
+            List<String> currentNodeIds, String slowNodeId, Predicate<String> isFaster, Predicate<String> hasRoom) {
+        List<String> members = new ArrayList<>(currentNodeIds);
+        preferredNodeIds.stream()
+                .filter(nodeId -> !currentNodeIds.contains(nodeId) && isFaster.test(nodeId) && hasRoom.test(nodeId))
+                .min(Comparator.comparingLong(this::countReplicas))
+                .ifPresent(nodeId -> members.set(members.indexOf(slowNodeId), nodeId));
+        List<String> fasterMembers = members.stream()
+                .filter(nodeId -> preferredNodeIds.contains(nodeId) && isFaster.test(nodeId))
+                .toList();
+        return Optional.of(
+                        currentNodeIds.getFirst().equals(slowNodeId) && !fasterMembers.isEmpty()
+                                ? withPrimary(
+                                        members,
+                                        withIdlestPrimary(fasterMembers).getFirst())
+                                : members)
+                .filter(nodeIds -> !nodeIds.equals(currentNodeIds));
     }
 
     /** Returns {@code members} with the one that casts the fewest votes as the primary. */

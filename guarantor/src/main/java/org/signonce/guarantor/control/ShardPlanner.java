@@ -16,12 +16,18 @@ final class ShardPlanner {
     /** One of this many members can lose or roll back its disk. The configuration of an operator that has grown may name fewer. */
     private static final int SAFE_MEMBER_COUNT = 3;
 
+    /** Until it has replaced a slow member, a node copies at this multiple of the usual rate. It still yields to votes. */
+    private static final int URGENT_COPY_FACTOR = 8;
+
     private final ShardMap map;
     private final NodeMonitor monitor;
     private final ControllerConfig config;
     private final List<Integer> committeeIds;
     private final List<Long> laneBoundaries;
     private final Placement placement;
+
+    /** Unlike {@link #placement}, this prefers the nodes that were slow like any other. */
+    private final Placement unfilteredPlacement;
 
     ShardPlanner(
             ShardMap map,
@@ -61,7 +67,8 @@ final class ShardPlanner {
         long nodeCount =
                 hasGrown ? map.nodes().stream().filter(node -> !node.draining()).count() : 0;
         int memberCount = Math.max(config.replicationFactor(), (int) Math.min(SAFE_MEMBER_COUNT, nodeCount));
-        placement = new Placement(shards, preferred, reserve, memberCount);
+        unfilteredPlacement = new Placement(shards, preferred, reserve, memberCount);
+        placement = unfilteredPlacement.withAvoidedNodes(monitor.getSlowNodeDetector()::isAvoided);
     }
 
     static boolean overlaps(ReconfigurationPlan plan, KeyRange range) {
@@ -92,8 +99,25 @@ final class ShardPlanner {
                 .map(members -> ReconfigurationPlan.createFailover(shard, members));
     }
 
+    /** Returns a move that relieves {@code shard} of its member {@code slowNodeId}, unless no node is faster and has room. */
+    Optional<ReconfigurationPlan> planSlowMemberMove(ShardConfiguration shard, String slowNodeId) {
+        SlowNodeDetector detector = monitor.getSlowNodeDetector();
+        return unfilteredPlacement
+                .replaceSlowMember(
+                        shard.getNodeIds(),
+                        slowNodeId,
+                        nodeId -> detector.canReplace(nodeId, slowNodeId),
+                        nodeId ->
+                                monitor.hasCopy(nodeId, shard) || detector.canCopy(nodeId, monitor.getLockCount(shard)))
+                .map(members -> ReconfigurationPlan.createMove(
+                        shard,
+                        members,
+                        Math.min(config.copyBytesPerSecond(), Long.MAX_VALUE / URGENT_COPY_FACTOR)
+                                * URGENT_COPY_FACTOR));
+    }
+
     Optional<ReconfigurationPlan> planRequiredMove() {
-        return placement
+        return unfilteredPlacement
                 .findRequiredMove(nodeId ->
                         map.findNode(nodeId).filter(NodeEntry::draining).isPresent())
                 .map(this::createMove);

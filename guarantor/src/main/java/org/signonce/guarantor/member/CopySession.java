@@ -2,12 +2,13 @@ package org.signonce.guarantor.member;
 
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RangeSummary;
+import org.signonce.guarantor.store.RecordTable;
 import org.signonce.guarantor.store.ScanCursor;
 import org.signonce.guarantor.store.SlicedPageReader;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -17,7 +18,7 @@ import org.signonce.runtime.rpc.CallResult;
 
 /**
  * Copies one key range from one member of a parent configuration, in passes: the first reads every lock, and each later
- * one reads the changes since the previous pass began. The session lives in memory, so a restart voids it.
+ * one reads the changes since the previous pass began, which may be that of an earlier session. The session lives in memory, so a restart voids it.
  */
 final class CopySession {
     private static final long MAX_STEP_MILLIS = 500;
@@ -28,6 +29,9 @@ final class CopySession {
     private final Environment environment;
     private final LockStore store;
     private final Counter copiedBytesCounter;
+    /** Receives the position after each pass, and null when the copy starts again. */
+    private final Consumer<@Nullable CopyPosition> onPositionChanged;
+
     private CopyRequest request;
     private @Nullable Consumer<CallResult<CopyResponse>> callback;
     private long stepStartMillis;
@@ -35,8 +39,10 @@ final class CopySession {
     private boolean reading;
     private boolean closed;
 
-    private @Nullable Member sourceProcess;
-    private long afterSequence;
+    /** Null until the source's process is known. */
+    private @Nullable CopyPosition position;
+
+    private @Nullable CopyPosition offeredPosition;
     private ScanCursor cursor = ScanCursor.START;
     private long passStartSequence;
     private MemberState passStartState = MemberState.NOT_INSTALLED;
@@ -44,7 +50,12 @@ final class CopySession {
     private int verificationFailureCount;
     private @Nullable MemberState completeState;
 
-    CopySession(Environment environment, LockStore store, CopyRequest request) {
+    CopySession(
+            Environment environment,
+            LockStore store,
+            CopyRequest request,
+            Consumer<@Nullable CopyPosition> onPositionChanged) {
+        this.onPositionChanged = onPositionChanged;
         this.environment = environment;
         this.store = store;
         this.request = request;
@@ -61,9 +72,9 @@ final class CopySession {
         return stepStartMillis;
     }
 
-    /** Returns whether the next pass reads only changes. */
-    boolean hasFinishedPass() {
-        return afterSequence > 0;
+    /** Continues at {@code knownPosition} before the next page, unless this session has finished a pass by then. */
+    void adoptPosition(@Nullable CopyPosition knownPosition) {
+        offeredPosition = knownPosition;
     }
 
     /** Returns the source's state during a complete, verified read, or null if there has been none. */
@@ -94,6 +105,17 @@ final class CopySession {
         if (closed) {
             return;
         }
+        if (offeredPosition != null
+                && offeredPosition.afterSequence() > 0
+                && (position == null
+                        || (position.afterSequence() == 0 && position.source().equals(offeredPosition.source())))) {
+            position = offeredPosition;
+            cursor = ScanCursor.START;
+        }
+        offeredPosition = null;
+        long afterSequence = position == null
+                ? 0
+                : RecordTable.isAtClosedLocks(cursor) ? position.closedAfterSequence() : position.afterSequence();
         long startNanos = environment.getMonotonicNanos();
         // This node expires no lock of a range that it does not serve. Totals above a floor would need a scan of every
         // slot.
@@ -106,11 +128,7 @@ final class CopySession {
                     switch (result) {
                         case CallResult.Success<LockPageResponse> success -> handlePage(success.value(), startNanos);
 
-                        case CallResult.Failure<LockPageResponse> failure ->
-                            failStep(
-                                    failure.code(),
-                                    "cannot read from %s: %s"
-                                            .formatted(request.source().nodeId(), failure.message()));
+                        case CallResult.Failure<LockPageResponse> failure -> failRead(failure);
                     }
                 });
     }
@@ -130,12 +148,14 @@ final class CopySession {
                                     request.parent().getId()));
             return;
         }
-        if (sourceProcess != null && !sourceProcess.equals(response.source())) {
+        if (position != null && !position.source().equals(response.source())) {
             restartCopy();
             readPage();
             return;
         }
-        sourceProcess = response.source();
+        if (position == null) {
+            position = CopyPosition.createInitial(response.source());
+        }
         if (cursor.equals(ScanCursor.START)) {
             passStartSequence = response.sequence();
             passStartState = response.state();
@@ -217,13 +237,60 @@ final class CopySession {
     }
 
     private void finishPass(@Nullable RangeSummary sourceSummary) {
-        afterSequence = passStartSequence;
+        CopyPosition reached = Objects.requireNonNull(position).advanceTo(passStartSequence);
+        position = reached;
+        onPositionChanged.accept(reached);
         cursor = ScanCursor.START;
         if (passStartState == MemberState.SERVING || sourceSummary == null) {
             finishStep(passBytes, false);
             return;
         }
         RangeSummary summary = store.getTable().summarize(request.range(), sourceSummary.floorMillis());
+        if (reached.isInherited() && !summary.covers(sourceSummary)) {
+            verifyChanges(reached);
+        } else {
+            compareSummaries(summary, sourceSummary);
+        }
+    }
+
+    /**
+     * Two members differ in records without a vote and in what they have coalesced, so an inherited copy may have smaller totals than
+     * its source. It must then cover the totals of all that has changed since.
+     */
+    private void verifyChanges(CopyPosition inherited) {
+        reading = true;
+        var summaryRequest =
+                new ChangeSummaryRequest(inherited.source(), request.range(), inherited.sourceBaseSequence());
+        environment
+                .getNetwork()
+                .call(
+                        request.source().endpoint(),
+                        MemberMethods.SUMMARIZE_CHANGES,
+                        summaryRequest,
+                        PAGE_TIMEOUT,
+                        result -> {
+                            reading = false;
+                            if (closed) {
+                                return;
+                            }
+                            switch (result) {
+                                case CallResult.Success<RangeSummary> success ->
+                                    compareSummaries(
+                                            store.getTable()
+                                                    .summarizeChanges(request.range(), inherited.localBaseSequence()),
+                                            success.value());
+                                case CallResult.Failure<RangeSummary> failure -> failRead(failure);
+                            }
+                        });
+    }
+
+    private void failRead(CallResult.Failure<?> failure) {
+        failStep(
+                failure.code(),
+                "cannot read from %s: %s".formatted(request.source().nodeId(), failure.message()));
+    }
+
+    private void compareSummaries(RangeSummary summary, RangeSummary sourceSummary) {
         if (summary.covers(sourceSummary)) {
             verificationFailureCount = 0;
             completeState = passStartState;
@@ -242,8 +309,9 @@ final class CopySession {
     }
 
     private void restartCopy() {
-        sourceProcess = null;
-        afterSequence = 0;
+        position = null;
+        offeredPosition = null;
+        onPositionChanged.accept(null);
         cursor = ScanCursor.START;
         verificationFailureCount = 0;
     }

@@ -1,11 +1,16 @@
 package org.signonce.guarantor.member;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardId;
 import org.signonce.guarantor.map.ShardMap;
@@ -13,6 +18,7 @@ import org.signonce.guarantor.store.LockStore;
 import org.signonce.protocol.KeyRange;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
+import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.rpc.Responder;
 
 /** The copies that this process has made or is making. A deletion of a range voids those that overlap it. */
@@ -20,12 +26,18 @@ final class CopySessions {
     private static final long ACTIVE_MILLIS = 120_000;
     private static final long DRIVEN_MILLIS = 30_000;
 
+    private static final Duration INHERITANCE_TIMEOUT = Duration.ofSeconds(5);
+
     private record Key(ShardId parentId, KeyRange range, String sourceNodeId) {}
 
     private final Environment environment;
     private final LockStore store;
     private final Map<Key, CopySession> sessions = new LinkedHashMap<>();
     private final Map<Key, Long> driverStepMillis = new LinkedHashMap<>();
+    private final CopyPositions positions = new CopyPositions();
+
+    /** The unanswered requests of {@link #inheritPositions}, with the configuration that this node has held. */
+    private final Set<Key> pendingInheritances = new LinkedHashSet<>();
 
     CopySessions(Environment environment, LockStore store) {
         this.environment = environment;
@@ -35,21 +47,70 @@ final class CopySessions {
     /** Runs a step for a driver. It continues the session of a standby copy with the same range and source. */
     void runStep(CopyRequest request, Responder<CopyResponse> responder) {
         driverStepMillis.put(createKey(request), environment.getMonotonicMillis());
-        getOrCreateSession(request).runStep(request, result -> result.sendTo(responder));
+        runSessionStep(request, result -> result.sendTo(responder));
     }
 
     void runStandbyStep(CopyRequest request, Consumer<CallResult<CopyResponse>> callback) {
-        getOrCreateSession(request).runStep(request, callback);
+        runSessionStep(request, callback);
     }
 
-    /** Returns the configurations of which this process has copied every lock once. */
-    List<ShardId> listCopiedShardIds() {
-        return sessions.entrySet().stream()
-                .filter(entry -> entry.getValue().hasFinishedPass())
-                .map(Map.Entry::getKey)
-                .filter(key -> key.range().equals(key.parentId().range()))
-                .map(Key::parentId)
-                .distinct()
+    private void runSessionStep(CopyRequest request, Consumer<CallResult<CopyResponse>> callback) {
+        CopySession session = sessions.computeIfAbsent(
+                createKey(request),
+                _ -> new CopySession(environment, store, request, position -> savePosition(request, position)));
+        session.adoptPosition(
+                positions.findPosition(request.range(), request.source().nodeId()));
+        session.runStep(request, callback);
+    }
+
+    private void savePosition(CopyRequest request, @Nullable CopyPosition position) {
+        if (position == null) {
+            positions.removeKeys(request.range(), request.source().nodeId());
+        } else if (!store.hasLaterInstallRecord(request.parent())) {
+            positions.putPosition(request.range(), position, environment.getMonotonicMillis());
+        }
+    }
+
+    /**
+     * Starts to follow the members of {@code child} from their installs. This process was a member of {@code parent}, so it has every
+     * record that got a vote before. A later vote raises the sequence number of its lock on each member.
+     */
+    void inheritPositions(ShardConfiguration parent, ShardConfiguration child, ShardMap map) {
+        KeyRange range = parent.intersect(child.range());
+        long localSequence = store.getTable().getSequence();
+        var request = new InstallSequenceRequest(parent.getId(), child);
+        for (Member member : child.members()) {
+            Key key = new Key(parent.getId(), range, member.nodeId());
+            pendingInheritances.add(key);
+            Endpoint endpoint = map.getEndpoint(member.nodeId());
+            environment
+                    .getNetwork()
+                    .call(endpoint, MemberMethods.GET_INSTALL_SEQUENCE, request, INHERITANCE_TIMEOUT, result -> {
+                        if (pendingInheritances.remove(key)
+                                && result instanceof CallResult.Success<Long>(Long sequence)
+                                && !store.hasLaterInstallRecord(child)) {
+                            positions.putPosition(
+                                    range,
+                                    CopyPosition.createInherited(member, sequence, localSequence),
+                                    environment.getMonotonicMillis());
+                        }
+                    });
+        }
+    }
+
+    void removePositions(KeyRange range) {
+        positions.removeKeys(range, null);
+        pendingInheritances.removeIf(key -> key.range().overlaps(range));
+    }
+
+    /** Returns the configurations of {@code map} from a member of which this process needs to read only changes. */
+    List<ShardId> listCopiedShardIds(ShardMap map) {
+        return map.shards().stream()
+                .filter(shard -> shard.members().stream().anyMatch(member -> {
+                    CopyPosition position = positions.findPosition(shard.range(), member.nodeId());
+                    return position != null && position.source().equals(member);
+                }))
+                .map(ShardConfiguration::getId)
                 .toList();
     }
 
@@ -78,16 +139,19 @@ final class CopySessions {
     /** Returns whether a copy of any key in {@code range} has recently run a step. */
     boolean isActive(KeyRange range) {
         long thresholdMillis = environment.getMonotonicMillis() - ACTIVE_MILLIS;
-        return sessions.values().stream()
-                .anyMatch(session ->
-                        session.getRequest().range().overlaps(range) && session.getStepStartMillis() > thresholdMillis);
+        return positions.isUpdatedAfter(range, thresholdMillis)
+                || pendingInheritances.stream().anyMatch(key -> key.range().overlaps(range))
+                || sessions.values().stream()
+                        .anyMatch(session -> session.getRequest().range().overlaps(range)
+                                && session.getStepStartMillis() > thresholdMillis);
     }
 
     void removeOverlapping(KeyRange range) {
         removeIf(key -> key.range().overlaps(range));
+        removePositions(range);
     }
 
-    /** Removes the sessions whose parent is replaced in {@code map}. */
+    /** Removes the sessions whose parent is replaced in {@code map}. Their positions remain. */
     void removeSuperseded(ShardMap map) {
         removeIf(key -> map.shards().stream()
                 .anyMatch(shard -> shard.range().overlaps(key.range())
@@ -102,10 +166,6 @@ final class CopySessions {
         });
         sessions.keySet().removeIf(condition);
         driverStepMillis.keySet().removeIf(condition);
-    }
-
-    private CopySession getOrCreateSession(CopyRequest request) {
-        return sessions.computeIfAbsent(createKey(request), _ -> new CopySession(environment, store, request));
     }
 
     private static Key createKey(CopyRequest request) {

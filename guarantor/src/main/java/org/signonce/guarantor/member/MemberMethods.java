@@ -3,6 +3,7 @@ package org.signonce.guarantor.member;
 import org.signonce.guarantor.map.Member;
 import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.map.ShardMap;
+import org.signonce.guarantor.store.RangeSummary;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Codec;
@@ -50,6 +51,24 @@ public final class MemberMethods {
     /** Succeeds once the entry is fsynced by a member that has not sealed the configuration. */
     public static final Method<SettleRequest, Empty> SETTLE =
             createMethod(126, "settle", Codec.of(SettleRequest::readFrom), Empty.CODEC);
+
+    /** Returns the delays that the node has measured, and makes it measure for some more seconds. Since 0.6.0. */
+    public static final Method<Empty, DelayReport> GET_DELAYS =
+            createMethod(150, "get_delays", Empty.CODEC, Codec.of(DelayReport::readFrom));
+
+    /**
+     * Returns the sequence number of the node's table when it installed the child. Fails unless this process is a member of the child,
+     * and the child replaced the parent directly. Since 0.6.0.
+     */
+    public static final Method<InstallSequenceRequest, Long> GET_INSTALL_SEQUENCE = createMethod(
+            151,
+            "get_install_sequence",
+            Codec.of(InstallSequenceRequest::readFrom),
+            new Codec<>(ByteWriter::writeVarint, ByteReader::readVarint));
+
+    /** Returns the totals with which a former member verifies a copy that began at an install. Since 0.6.0. */
+    public static final Method<ChangeSummaryRequest, RangeSummary> SUMMARIZE_CHANGES = createMethod(
+            152, "summarize_changes", Codec.of(ChangeSummaryRequest::readFrom), Codec.of(RangeSummary::readFrom));
 
     private MemberMethods() {}
 

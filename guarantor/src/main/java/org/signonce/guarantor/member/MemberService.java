@@ -9,6 +9,7 @@ import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.RangeSummary;
 import org.signonce.guarantor.store.RecordTable;
 import org.signonce.guarantor.store.SlicedPageReader;
+import org.signonce.guarantor.store.TableBudget;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.rpc.ErrorCode;
 import org.signonce.runtime.Environment;
@@ -48,6 +49,15 @@ public final class MemberService {
                 MemberMethods.COPY,
                 (_, request, responder) -> replicas.getCopySessions().runStep(request, responder));
         network.register(MemberMethods.INSTALL, (_, request, responder) -> handleInstall(request, responder));
+        network.register(
+                MemberMethods.GET_DELAYS,
+                (_, _, responder) ->
+                        responder.respond(replicas.getDelayMeter().createReport(computeMaxCopiedLockCount())));
+        network.register(
+                MemberMethods.GET_INSTALL_SEQUENCE,
+                (_, request, responder) -> handleGetInstallSequence(request, responder));
+        network.register(
+                MemberMethods.SUMMARIZE_CHANGES, (_, request, responder) -> handleSummarizeChanges(request, responder));
         network.register(MemberMethods.PUBLISH_MAP, (_, map, responder) -> {
             replicas.applyMap(map);
             responder.respond(Empty.INSTANCE);
@@ -155,6 +165,37 @@ public final class MemberService {
         RangeSummary summary = page.next() == null ? table.summarize(request.range(), request.floorMillis()) : null;
         return new LockPageResponse(
                 replicas.getSelf(), replicas.getState(request.parent()), table.getSequence(), page, summary);
+    }
+
+    /** A larger shard gets a standby copy if it fits, and waits for that. */
+    private long computeMaxCopiedLockCount() {
+        long freeBytes = TableBudget.getSoftLimitBytes(config.maxTableBytes())
+                - store.getTable().getLiveBytes();
+        return Math.clamp(freeBytes / StandbyService.ESTIMATED_LOCK_BYTES, 0, config.standbyMinLockCount());
+    }
+
+    private void handleGetInstallSequence(InstallSequenceRequest request, Responder<Long> responder) {
+        Replica replica = replicas.findReplica(request.child().getId());
+        if (replica != null
+                && request.child().members().contains(replicas.getSelf())
+                && replica.hasParent(request.parentId())) {
+            responder.respond(replica.getInstallSequence());
+        } else {
+            responder.fail(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "%s has not installed shard %s as the successor of %s"
+                            .formatted(replicas.getSelf(), request.child().getId(), request.parentId()));
+        }
+    }
+
+    private void handleSummarizeChanges(ChangeSummaryRequest request, Responder<RangeSummary> responder) {
+        if (request.source().equals(replicas.getSelf())) {
+            responder.respond(store.getTable().summarizeChanges(request.range(), request.afterSequence()));
+        } else {
+            responder.fail(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "this process is %s, not %s".formatted(replicas.getSelf(), request.source()));
+        }
     }
 
     private void handleInstall(InstallRequest request, Responder<Member> responder) {

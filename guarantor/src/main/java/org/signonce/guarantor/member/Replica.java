@@ -1,5 +1,6 @@
 package org.signonce.guarantor.member;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.map.ShardId;
 
@@ -9,12 +10,25 @@ import org.signonce.guarantor.map.ShardId;
  */
 public final class Replica {
     private final ShardId shardId;
+    private final List<ShardId> parentIds;
+    private final long installSequence;
     private @Nullable ShardPrimary primary;
     private boolean sealed;
     private long committedFloorMillis;
 
-    Replica(ShardId shardId) {
+    Replica(ShardId shardId, List<ShardId> parentIds, long installSequence) {
         this.shardId = shardId;
+        this.parentIds = List.copyOf(parentIds);
+        this.installSequence = installSequence;
+    }
+
+    boolean hasParent(ShardId parentId) {
+        return parentIds.contains(parentId);
+    }
+
+    /** Returns the table's sequence number before any write of this configuration. */
+    long getInstallSequence() {
+        return installSequence;
     }
 
     ShardId getShardId() {

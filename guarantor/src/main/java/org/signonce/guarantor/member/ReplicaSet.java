@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.config.GuarantorConfig;
@@ -32,8 +33,10 @@ public final class ReplicaSet {
     private final LockStore store;
     private final Member self;
     private final CopySessions copySessions;
+    private final DelayMeter delayMeter;
     private final Map<ShardId, Replica> replicas = new LinkedHashMap<>();
     private Consumer<ShardPrimary> primaryListener = _ -> {};
+    private Runnable mapListener = () -> {};
     private @Nullable ShardMap map;
     private @Nullable RoutingTable routingTable;
 
@@ -43,6 +46,11 @@ public final class ReplicaSet {
         this.store = store;
         this.self = self;
         this.copySessions = new CopySessions(environment, store);
+        this.delayMeter = new DelayMeter(environment);
+    }
+
+    DelayMeter getDelayMeter() {
+        return delayMeter;
     }
 
     Member getSelf() {
@@ -65,6 +73,11 @@ public final class ReplicaSet {
     /** Makes {@code listener} receive each primary that this process becomes. */
     public void addPrimaryListener(Consumer<ShardPrimary> listener) {
         primaryListener = primaryListener.andThen(listener);
+    }
+
+    /** Makes {@code listener} run after each new map. */
+    public void setMapListener(Runnable listener) {
+        mapListener = listener;
     }
 
     /** Returns the other nodes in the latest known map. */
@@ -111,23 +124,47 @@ public final class ReplicaSet {
         if (map != null && newMap.version() <= map.version()) {
             return;
         }
+        List<ShardConfiguration> heldShards = map == null
+                ? List.of()
+                : map.shards().stream()
+                        .filter(shard -> shard.members().contains(self) && replicas.containsKey(shard.getId()))
+                        .toList();
         map = newMap;
         routingTable = newMap.toRoutingTable();
+        copySessions.removeSuperseded(newMap);
         for (ShardConfiguration shard : newMap.shards()) {
+            retainStandbyCopy(heldShards, shard, newMap);
             retireSupersededReplicas(shard.getId());
             Replica replica = replicas.get(shard.getId());
             if (replica != null
                     && replica.getPrimary() == null
                     && shard.members().indexOf(self) == 0) {
-                ShardPrimary primary = new ShardPrimary(environment, config, store, replica, shard, newMap);
+                ShardPrimary primary = new ShardPrimary(environment, config, store, delayMeter, replica, shard, newMap);
                 replica.setPrimary(primary);
                 primary.writeEmpty();
                 primaryListener.accept(primary);
                 LOGGER.info("primary of shard {} with members {}", shard.getId(), shard.members());
             }
         }
-        copySessions.removeSuperseded(newMap);
         deleteUnassignedRanges();
+        mapListener.run();
+    }
+
+    /** The spare of {@code shard} keeps what it has copied, and its table of those {@code heldShards} that the shard replaces. */
+    private void retainStandbyCopy(List<ShardConfiguration> heldShards, ShardConfiguration shard, ShardMap newMap) {
+        if (!shard.excludesNode(self.nodeId())) {
+            return;
+        }
+        if (!newMap.findSpareNode(shard).map(NodeEntry::nodeId).equals(Optional.of(self.nodeId()))) {
+            copySessions.removePositions(shard.range());
+            return;
+        }
+        for (ShardConfiguration parent : heldShards) {
+            if (parent.range().overlaps(shard.range())
+                    && store.getTable().countLocks(shard.range()) >= config.standbyMinLockCount()) {
+                copySessions.inheritPositions(parent, shard, newMap);
+            }
+        }
     }
 
     MemberState getState(ShardConfiguration shard) {
@@ -172,7 +209,12 @@ public final class ReplicaSet {
         if (!store.getInstallRecords().contains(installRecord)) {
             store.write(new LogEntry.Install(installRecord));
         }
-        replicas.computeIfAbsent(shardId, Replica::new);
+        List<ShardId> parentIds =
+                request.parents().stream().map(ShardConfiguration::getId).toList();
+        replicas.computeIfAbsent(
+                shardId, _ -> new Replica(shardId, parentIds, store.getTable().getSequence()));
+        // A member forgets locks, so its table no longer contains those of its sources.
+        copySessions.removePositions(shardId.range());
         return null;
     }
 
@@ -223,7 +265,7 @@ public final class ReplicaSet {
                     primary == null ? 0 : primary.getVoteCount(),
                     primary == null ? List.of() : primary.getStalledNodeIds()));
         }
-        for (ShardId shardId : copySessions.listCopiedShardIds()) {
+        for (ShardId shardId : map == null ? List.<ShardId>of() : copySessions.listCopiedShardIds(map)) {
             if (!replicas.containsKey(shardId)) {
                 statuses.add(
                         new ReplicaStatus(shardId, true, store.getTable().countLocks(shardId.range()), 0, List.of()));

@@ -55,12 +55,16 @@ public final class ShardPrimary {
         final List<Write> writes = new ArrayList<>();
         final BitSet pendingMembers = new BitSet();
         long startNanos;
+        long firstAcknowledgementNanos = Long.MAX_VALUE;
+        long previousAcknowledgementNanos;
         long floorMillis;
+        int recordCount;
     }
 
     private final Environment environment;
     private final GuarantorConfig config;
     private final LockStore store;
+    private final DelayMeter delayMeter;
     private final Replica replica;
     private final ShardConfiguration shard;
     private final List<Endpoint> endpoints;
@@ -83,17 +87,20 @@ public final class ShardPrimary {
     private long voteCount;
     private boolean probeScheduled;
     private boolean remembersSpends;
+    private long sealMillis = Long.MAX_VALUE;
 
     ShardPrimary(
             Environment environment,
             GuarantorConfig config,
             LockStore store,
+            DelayMeter delayMeter,
             Replica replica,
             ShardConfiguration shard,
             ShardMap map) {
         this.environment = environment;
         this.config = config;
         this.store = store;
+        this.delayMeter = delayMeter;
         this.replica = replica;
         this.shard = shard;
         this.endpoints = shard.getNodeIds().stream().map(map::getEndpoint).toList();
@@ -111,6 +118,11 @@ public final class ShardPrimary {
 
     public boolean isSealed() {
         return replica.isSealed();
+    }
+
+    /** Returns the monotonic time of the seal; requires {@link #isSealed}. */
+    public long getSealMillis() {
+        return sealMillis;
     }
 
     /** Returns false while a backup is failing or the queue is full, so that callers can refuse before they validate. */
@@ -173,6 +185,7 @@ public final class ShardPrimary {
 
     /** Fails every write that is not yet durable on all members. */
     void abortWrites() {
+        sealMillis = Math.min(sealMillis, environment.getMonotonicMillis());
         List<Write> writes = new ArrayList<>();
         commits.forEach(commit -> writes.addAll(commit.writes));
         writes.addAll(queuedWrites);
@@ -242,7 +255,9 @@ public final class ShardPrimary {
         commit.startNanos = environment.getMonotonicNanos();
         commit.floorMillis = entry.floorMillis();
         commit.pendingMembers.set(0, endpoints.size());
+        commit.recordCount = entry.spends().size();
         commits.add(commit);
+        store.getTable().raiseSequences(entry.spends());
         store.append(entry);
         store.awaitDurable(() -> handleAcknowledgement(commit, 0));
         EncodedRequest<Empty> request = EncodedRequest.of(
@@ -264,8 +279,16 @@ public final class ShardPrimary {
     private void handleAcknowledgement(Commit commit, int memberIndex) {
         failingSinceMillis[memberIndex] = NOT_FAILING;
         commit.pendingMembers.clear(memberIndex);
+        long nowNanos = environment.getMonotonicNanos();
+        boolean isAwaitedAlone = commit.pendingMembers.isEmpty() && endpoints.size() > 1;
+        delayMeter.recordAcknowledgement(
+                shard.members().get(memberIndex).nodeId(),
+                isAwaitedAlone ? nowNanos - commit.previousAcknowledgementNanos : 0);
+        commit.previousAcknowledgementNanos = nowNanos;
+        commit.firstAcknowledgementNanos = Math.min(commit.firstAcknowledgementNanos, nowNanos);
         if (commit.pendingMembers.isEmpty() && commits.remove(commit)) {
-            commitSeconds.recordNanos(environment.getMonotonicNanos() - commit.startNanos);
+            delayMeter.recordCommit(commit.recordCount, commit.firstAcknowledgementNanos - commit.startNanos);
+            commitSeconds.recordNanos(nowNanos - commit.startNanos);
             replica.raiseCommittedFloor(commit.floorMillis);
             commit.writes.forEach(write -> unreplicatedSequences.remove(write.sequence()));
             failedWrites.forEach(this::enqueueWrite);
@@ -277,11 +300,15 @@ public final class ShardPrimary {
 
     private void handleFailure(Commit commit, int memberIndex, ErrorCode code) {
         failingSinceMillis[memberIndex] = Math.min(failingSinceMillis[memberIndex], getStartMillis(commit));
+        if (code == ErrorCode.FAILED_PRECONDITION) {
+            // The backup has sealed or restarted, so no later write can succeed either.
+            replica.seal();
+        }
         if (commits.remove(commit)) {
             commit.writes.stream()
                     .filter(write -> !write.spends().isEmpty())
                     .forEach(write -> failedWrites.add(new Write(write.sequence(), write.spends(), _ -> {})));
-            finishCommit(commit, code == ErrorCode.FAILED_PRECONDITION ? WriteResult.SEALED : WriteResult.FAILED);
+            finishCommit(commit, WriteResult.FAILED);
         }
         if (!probeScheduled && !replica.isSealed()) {
             probeScheduled = true;

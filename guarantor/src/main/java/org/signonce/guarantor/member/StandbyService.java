@@ -29,7 +29,7 @@ public final class StandbyService {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
     /** A slot, its index entry and some recent records. */
-    private static final long ESTIMATED_LOCK_BYTES = 100;
+    static final long ESTIMATED_LOCK_BYTES = 100;
 
     /** A copy keeps the locks that have closed or expired at the source. It starts again when it is this much larger. */
     private static final double MAX_SIZE_RATIO = 1.25;

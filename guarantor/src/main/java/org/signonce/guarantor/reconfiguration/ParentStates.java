@@ -77,15 +77,21 @@ final class ParentStates {
 
     /** Returns the nodes from which {@code targetNodeId} must copy. Requires {@link #isReadable}. */
     List<String> chooseSources(
-            String targetNodeId, Collection<String> preferredNodeIds, @Nullable String avoidedNodeId) {
+            String targetNodeId,
+            Collection<String> preferredNodeIds,
+            Collection<String> remainingNodeIds,
+            @Nullable String avoidedNodeId) {
         if (parent.isGenesis() || isOriginalProcess(targetNodeId)) {
             return List.of();
         }
-        // Backups come before the primary, which has the most other work.
+        // Backups come before the primary, which has the most other work. A backup that leaves the shard may do so for
+        // being slow.
         List<String> candidates = parent.getNodeIds().reversed().stream()
                 .sorted(Comparator.comparing((String nodeId) -> !nodeId.equals(targetNodeId))
                         .thenComparing(nodeId -> nodeId.equals(avoidedNodeId))
-                        .thenComparing(nodeId -> !preferredNodeIds.contains(nodeId)))
+                        .thenComparing(nodeId -> !preferredNodeIds.contains(nodeId))
+                        .thenComparing(parent.getNodeIds().getFirst()::equals)
+                        .thenComparing(nodeId -> !remainingNodeIds.contains(nodeId)))
                 .toList();
         Optional<String> original =
                 candidates.stream().filter(this::isOriginalProcess).findFirst();

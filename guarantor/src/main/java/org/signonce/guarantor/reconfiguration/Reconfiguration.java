@@ -154,8 +154,8 @@ final class Reconfiguration {
             ShardMap map, ParentStates parentStates, ReconfigurationPlan.Child child, List<RangeCopy> copies) {
         ShardConfiguration parent = parentStates.getParent();
         for (String targetId : child.nodeIds()) {
-            for (String sourceId :
-                    parentStates.chooseSources(targetId, precopySourceIds, attempt.findFailedSourceId(targetId))) {
+            for (String sourceId : parentStates.chooseSources(
+                    targetId, precopySourceIds, targetNodeIds, attempt.findFailedSourceId(targetId))) {
                 copies.add(new RangeCopy(
                         parent, parent.intersect(child.range()), map.getNode(sourceId), map.getNode(targetId)));
             }
@@ -227,8 +227,17 @@ final class Reconfiguration {
         }));
     }
 
-    /** Tells the new primaries at once. A node that misses this call learns the map from the store. */
+    /**
+     * Tells the new primaries at once, and the old ones, which redirect the requests that they hold. A node that misses this call
+     * learns the map from the store.
+     */
     private void publish(ShardMap map, List<ShardConfiguration> children) {
+        plan.parents().stream()
+                .flatMap(parent -> parent.getNodeIds().stream().limit(1))
+                .filter(nodeId -> children.stream()
+                        .noneMatch(child -> child.getNodeIds().getFirst().equals(nodeId)))
+                .flatMap(nodeId -> map.findNode(nodeId).stream())
+                .forEach(node -> attempt.tryCall(node, MemberMethods.PUBLISH_MAP, map, PUBLISH_TIMEOUT, _ -> {}));
         Attempt.runAll(
                 children,
                 (child, done) -> attempt.tryCall(

@@ -187,6 +187,7 @@ final class LockSegment {
                 }
                 return state.enforceLimits() || added;
             });
+            raiseSequence(slot);
             return slot;
         }
         if (length >= MIN_BUSY_RECORDS * LockValue.MIN_RECORD_BYTES) {
@@ -209,6 +210,7 @@ final class LockSegment {
         } else if (!hasSameValue(slot, lock)) {
             mergeLock(slot, lock, addsInterval);
         }
+        raiseSequence(slot);
         raiseFallbackTime(slot, lock.fallbackTimeMillis());
         if (!addsInterval) {
             schedule.addSlot(slot, 0);
@@ -324,6 +326,22 @@ final class LockSegment {
         long amount = 0;
         for (int slot = 0; slot < slots.getSlotLimit(); slot++) {
             if (slots.isInRange(slot, range) && slots.getFallbackTimeMillis(slot) >= summary.floorMillis()) {
+                lockCount++;
+                amount += slots.getCoveredAmount(slot);
+            }
+        }
+        return summary.plus(lockCount, amount);
+    }
+
+    /** Returns {@code summary} plus the locks of {@code range} that changed after {@code afterSequence}. */
+    RangeSummary addChangesToSummary(RangeSummary summary, KeyRange range, long afterSequence) {
+        IntArrayList changedSlots = slots.listChangedSlots(0, slots.getSlotLimit(), afterSequence);
+        boolean isContained = range.contains(keys);
+        long lockCount = 0;
+        long amount = 0;
+        for (int index = 0; index < changedSlots.size(); index++) {
+            int slot = changedSlots.getInt(index);
+            if (isContained || slots.isInRange(slot, range)) {
                 lockCount++;
                 amount += slots.getCoveredAmount(slot);
             }
@@ -565,6 +583,11 @@ final class LockSegment {
         updateCountedBytes();
         mayHoldSeparateMarks |= nextOffset == 1;
         mayHoldRestrictions |= nextOffset > RestrictionRecords.FIRST_COIN;
+        raiseSequence(slot);
+    }
+
+    /** Makes the next pass of every copy read the lock of {@code slot}. */
+    void raiseSequence(int slot) {
         context.sequence += 2;
         maxSequence = context.sequence;
         slots.setSequence(slot, maxSequence);

@@ -25,7 +25,8 @@ import org.signonce.protocol.crypto.NetworkId;
 /**
  * The records of all locks on one node, in memory. Tables merge by union, so copies may arrive in any order and more than
  * once. The table is divided by partition key into small segments: no operation rehashes or moves more than one, and a
- * scan of a range visits only that range. Each change has a sequence number, from which a copy finds its delta.
+ * scan of a range visits only that range. Each change has a sequence number, from which a copy finds its delta. A write
+ * of records that the table already has counts as a change, because they may only now get their vote.
  *
  * <p>A closed lock is only a number in a {@link ClosedLockSet}. A union may bring some of its records back, so the records
  * of a lock are complete only if {@link #isClosed} is false for its number.
@@ -238,6 +239,21 @@ public final class RecordTable {
         }
     }
 
+    /** Counts a write of {@code spends}, which are in the table, as a change of their locks. */
+    public void raiseSequences(List<SpendRecord> spends) {
+        for (SpendRecord spend : spends) {
+            for (int index = 0; index < spend.ranges().size(); index++) {
+                LockKey key = spend.ranges().get(index).lock();
+                LockSegment segment = findSegment(key);
+                int slot =
+                        segment == null ? SlotArray.ABSENT : segment.getSlots().findSlot(key);
+                if (segment != null && slot != SlotArray.ABSENT) {
+                    segment.raiseSequence(slot);
+                }
+            }
+        }
+    }
+
     /** Adds a page by union. */
     public void addLocks(LogEntry.Page page) {
         addLocks(page, _ -> true);
@@ -336,7 +352,7 @@ public final class RecordTable {
             SlotArray slots = segment.getSlots();
             int slotLimit = segment.getMaxSequence() > afterSequence ? slots.getSlotLimit() : 0;
             int startSlot = segmentId == cursor.segmentId() ? cursor.slot() : 0;
-            while (startSlot < slotLimit) {
+            while ((startSlot = slots.skipUnchangedPages(startSlot, slotLimit, afterSequence)) < slotLimit) {
                 if (output.size() >= maxBytes || remainingSlotCount <= 0) {
                     return new LockPage(
                             new LogEntry.Locks(floorMillis, lockCount, output.toByteArray()),
@@ -365,7 +381,7 @@ public final class RecordTable {
                 closedLocks.getSize() == 0 ? null : new ScanCursor(FIRST_CHUNK_SEGMENT_ID, 0));
     }
 
-    static boolean isAtClosedLocks(ScanCursor cursor) {
+    public static boolean isAtClosedLocks(ScanCursor cursor) {
         return cursor.segmentId() >= FIRST_CHUNK_SEGMENT_ID;
     }
 
@@ -401,6 +417,15 @@ public final class RecordTable {
         RangeSummary summary = new RangeSummary(floorMillis, 0, 0);
         for (LockSegment segment : getSegments(range, 0)) {
             summary = segment.addToSummary(summary, range);
+        }
+        return summary;
+    }
+
+    /** Returns the totals of the locks in {@code range} that changed after {@code afterSequence}. It scans their slots. */
+    public RangeSummary summarizeChanges(KeyRange range, long afterSequence) {
+        RangeSummary summary = new RangeSummary(0, 0, 0);
+        for (LockSegment segment : getSegments(range, 0)) {
+            summary = segment.addChangesToSummary(summary, range, afterSequence);
         }
         return summary;
     }

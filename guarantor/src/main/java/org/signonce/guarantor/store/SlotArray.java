@@ -53,7 +53,10 @@ final class SlotArray {
     /** Aligns the fields of a page, after the header of its block. */
     private static final int PAGE_PADDING_BYTES = 3;
 
-    private static final int PAGE_BYTES = PAGE_PADDING_BYTES + PAGE_SLOTS * STRIDE * Long.BYTES;
+    /** After its slots, a page has the highest sequence number that any has had, so that a scan for few changes reads few pages. */
+    private static final int PAGE_SEQUENCE = PAGE_SLOTS * STRIDE;
+
+    private static final int PAGE_BYTES = PAGE_PADDING_BYTES + (PAGE_SEQUENCE + 1) * Long.BYTES;
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     /** Keeps an owner who chooses lock IDs from choosing their index positions. */
@@ -170,7 +173,9 @@ final class SlotArray {
     IntArrayList listChangedSlots(int startSlot, int endSlot, long afterSequence) {
         int[] changedSlots = new int[endSlot - startSlot];
         int count = 0;
-        for (int slot = startSlot; slot < endSlot; ) {
+        for (int slot = skipUnchangedPages(startSlot, endSlot, afterSequence);
+                slot < endSlot;
+                slot = skipUnchangedPages(slot, endSlot, afterSequence)) {
             int block = pageBlocks[slot / PAGE_SLOTS];
             byte[] chunk = pool.getChunk(block);
             int offset = getFieldOffset(block, slot, SEQUENCE);
@@ -182,6 +187,15 @@ final class SlotArray {
             }
         }
         return IntArrayList.wrap(changedSlots, count);
+    }
+
+    /** Returns the first slot from {@code startSlot} on whose page has changed after {@code afterSequence}, at most {@code endSlot}. */
+    int skipUnchangedPages(int startSlot, int endSlot, long afterSequence) {
+        int slot = startSlot;
+        while (slot < endSlot && get(slot - slot % PAGE_SLOTS, PAGE_SEQUENCE) <= afterSequence) {
+            slot = (slot / PAGE_SLOTS + 1) * PAGE_SLOTS;
+        }
+        return Math.min(slot, endSlot);
     }
 
     /** Adds an absent key with an empty value and returns its slot. */
@@ -275,7 +289,9 @@ final class SlotArray {
         return get(slot, SEQUENCE);
     }
 
+    /** {@code sequence} must exceed every earlier one. */
     void setSequence(int slot, long sequence) {
+        set(slot - slot % PAGE_SLOTS, PAGE_SEQUENCE, sequence);
         set(slot, SEQUENCE, sequence);
     }
 

@@ -61,6 +61,7 @@ public final class VoteService {
     /** Anyone can send payments that fail their validation, so other callers take neither the gateways' space nor their workers. */
     private final ValidationQueue publicQueue;
 
+    private final SealedShardQueue sealedQueue;
     private final List<String> acquirers;
 
     private final LockAdmission admission;
@@ -74,6 +75,7 @@ public final class VoteService {
     private record PendingRequest(
             VoteRequest request,
             boolean isReversed,
+            Runnable retry,
             List<SpendRecord> spends,
             long[][] lockNumbers,
             Responder<VoteResponse> responder,
@@ -121,6 +123,7 @@ public final class VoteService {
         this.publicQueue = new ValidationQueue(
                 environment, config, parameters, acquirers.isEmpty() ? config.validationParallelism() : 1);
 
+        this.sealedQueue = new SealedShardQueue(environment, config.maxQueuedSpends());
         this.admission = new LockAdmission(directory, operatorKey.getPublicKey(), store);
         Metrics metrics = environment.getMetrics();
         this.voteCounter = metrics.getCounter("signonce_guarantor_votes_total", "Votes cast.");
@@ -128,6 +131,7 @@ public final class VoteService {
     }
 
     public void start() {
+        replicas.setMapListener(sealedQueue::retryRequests);
         Network network = environment.getNetwork();
         network.register(
                 GuarantorMethods.VOTE, (caller, request, responder) -> handleVote(caller, request, null, responder));
@@ -159,6 +163,10 @@ public final class VoteService {
         PendingRequest pending = new PendingRequest(
                 request,
                 markRequest != null,
+                () -> {
+                    openRequestCount--;
+                    handleVote(caller, request, markRequest, responder);
+                },
                 spends,
                 new long[payments.size()][],
                 responder,
@@ -166,8 +174,12 @@ public final class VoteService {
         openRequestCount++;
         requestSpends.record(payments.size());
         ShardPrimary primary = findFirstPrimary(payments);
-        if (primary == null || primary.isSealed()) {
-            refuseCandidates(pending, primary == null ? RefusalCode.WRONG_SHARD : RefusalCode.UNAVAILABLE);
+        if (primary == null) {
+            refuseCandidates(pending, RefusalCode.WRONG_SHARD);
+            return;
+        }
+        if (primary.isSealed()) {
+            awaitSuccessor(pending, primary, pending.getCandidateIndexes());
             return;
         }
         if (stopped || !primary.isWritable()) {
@@ -263,7 +275,7 @@ public final class VoteService {
 
     private void recordCandidates(PendingRequest pending, ShardPrimary primary, @Nullable VoteTree validTree) {
         if (primary.isSealed()) {
-            refuseCandidates(pending, RefusalCode.UNAVAILABLE);
+            awaitSuccessor(pending, primary, pending.getCandidateIndexes());
             return;
         }
         store.getTable().prefetchLocks(pending.spends());
@@ -308,16 +320,26 @@ public final class VoteService {
         primary.write(spends, refusingRecords, result -> {
             switch (result) {
                 case DURABLE -> signAndRespond(pending, validTree);
-                case SEALED -> {
-                    // The refusal of a reversed spend counts only once its cause is durable.
-                    for (int index : pending.isReversed() ? validIndexes : pending.getCandidateIndexes()) {
-                        pending.refuse(index, RefusalCode.UNAVAILABLE);
-                    }
-                    signAndRespond(pending, null);
-                }
+                // The refusal of a reversed spend counts only once its cause is durable.
+                case SEALED ->
+                    awaitSuccessor(
+                            pending, primary, pending.isReversed() ? validIndexes : pending.getCandidateIndexes());
                 case FAILED -> failRequest(pending);
             }
         });
+    }
+
+    /** Starts the request again once the sealed shard of {@code primary} is replaced, or else refuses {@code undecidedIndexes}. */
+    private void awaitSuccessor(PendingRequest pending, ShardPrimary primary, int[] undecidedIndexes) {
+        if (!primary.equals(findFirstPrimary(pending.request().payments()))) {
+            environment.execute(pending.retry());
+        } else if (!sealedQueue.tryAddRequest(
+                primary, Math.max(1, pending.spends().size()), pending.retry())) {
+            for (int index : undecidedIndexes) {
+                pending.refuse(index, RefusalCode.UNAVAILABLE);
+            }
+            signAndRespond(pending, null);
+        }
     }
 
     /** A reversed spend pays nobody, and its votes return its coins. */

@@ -49,6 +49,14 @@ public final class SimulatedShardMap {
                             .writeString(update.leaderNodeId()),
                     reader -> new Update(ShardMap.readFrom(reader), reader.readBoolean(), readNodeId(reader))));
 
+    /** Makes the named node the leader at its next poll, if the caller leads. */
+    private static final Method<String, Empty> TRANSFER = new Method<>(
+            993,
+            "map.transfer",
+            Access.SAME_ORGANIZATION,
+            new Codec<>(ByteWriter::writeString, SimulatedShardMap::readNodeId),
+            Empty.CODEC);
+
     private record Poll(String nodeId, long version) {}
 
     private record Update(ShardMap map, boolean isLeader, String leaderNodeId) {}
@@ -58,6 +66,7 @@ public final class SimulatedShardMap {
     private final List<Runnable> pendingPolls = new ArrayList<>();
     private ShardMap map;
     private String leaderNodeId = "";
+    private String successorNodeId = "";
     private long leaderConnectionId = -1;
     private long leaderDeadlineMillis = Long.MIN_VALUE;
 
@@ -69,6 +78,17 @@ public final class SimulatedShardMap {
         server.getNetwork().register(COMPARE_AND_SET, (_, next, responder) -> responder.respond(storeIfNext(next)));
         server.getNetwork()
                 .register(POLL, (caller, poll, responder) -> handlePoll(caller.connectionId(), poll, responder));
+        server.getNetwork().register(TRANSFER, (caller, nodeId, responder) -> {
+            if (caller.connectionId() == leaderConnectionId) {
+                successorNodeId = nodeId;
+                List.copyOf(pendingPolls).forEach(Runnable::run);
+            }
+            responder.respond(Empty.INSTANCE);
+        });
+    }
+
+    public String getLeaderNodeId() {
+        return leaderNodeId;
     }
 
     /** Returns the committed map. */
@@ -100,13 +120,18 @@ public final class SimulatedShardMap {
     }
 
     private void handlePoll(long connectionId, Poll poll, Responder<Update> responder) {
-        if (connectionId == leaderConnectionId || server.getMonotonicMillis() > leaderDeadlineMillis) {
+        boolean isSuccessor = poll.nodeId().equals(successorNodeId);
+        if (isSuccessor || connectionId == leaderConnectionId || server.getMonotonicMillis() > leaderDeadlineMillis) {
             leaderConnectionId = connectionId;
             leaderNodeId = poll.nodeId();
             leaderDeadlineMillis = server.getMonotonicMillis() + LEADER_TIMEOUT_MILLIS;
         }
         Runnable answer = () -> responder.respond(new Update(map, connectionId == leaderConnectionId, leaderNodeId));
         pendingPolls.add(answer);
+        if (isSuccessor) {
+            successorNodeId = "";
+            List.copyOf(pendingPolls).forEach(Runnable::run);
+        }
         server.schedule(poll.version() < map.version() ? Duration.ZERO : POLL_DURATION, () -> {
             pendingPolls.remove(answer);
             answer.run();
@@ -136,6 +161,14 @@ public final class SimulatedShardMap {
         @Override
         public @Nullable String findLeaderNodeId() {
             return knownLeaderNodeId;
+        }
+
+        @Override
+        public boolean tryTransferLeadership(List<String> candidateIds) {
+            if (!candidateIds.isEmpty()) {
+                environment.getNetwork().call(endpoint, TRANSFER, candidateIds.getFirst(), CALL_TIMEOUT, _ -> {});
+            }
+            return !candidateIds.isEmpty();
         }
 
         @Override

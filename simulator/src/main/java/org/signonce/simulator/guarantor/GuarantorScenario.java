@@ -29,7 +29,7 @@ public final class GuarantorScenario {
     private static final Duration CLOSING_DEADLINE = Duration.ofSeconds(10);
     private static final int MAX_RECOVERY_ATTEMPTS = 30;
     private static final ControllerConfig CONTROLLER_CONFIG =
-            new ControllerConfig(3, 100, 400, 20_000, 2_000, 5_000, 4_000_000, 2, false, List.of());
+            new ControllerConfig(3, 100, 400, 10, 20_000, 2_000, 5_000, 4_000_000, 2, false, List.of());
 
     private final SimulatedOperator operator;
     private final Simulation simulation;

@@ -68,7 +68,7 @@ class ShardPlannerTest {
                 .boot();
         var planner = new ShardPlanner(
                 new ShardMap(genesis.version(), nodes, shards),
-                new NodeMonitor(environment, ControllerConfig.DEFAULTS, () -> {}),
+                new NodeMonitor(environment, ControllerConfig.DEFAULTS, () -> {}, () -> {}),
                 List.of(),
                 ControllerConfig.DEFAULTS,
                 List.of(0),

@@ -153,6 +153,18 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
         return register.findLeader().map(Voter::nodeId).orElse(null);
     }
 
+    @Override
+    public boolean tryTransferLeadership(List<String> candidateIds) {
+        Optional<Voter> successor = candidateIds.stream()
+                .flatMap(nodeId ->
+                        streamSuccessors().filter(peer -> peer.nodeId().equals(nodeId)))
+                .findFirst();
+        successor.ifPresent(voter -> register.transferLeadership(
+                voter,
+                result -> LOG.info("Transferring the leadership to {}: {}", voter.nodeId(), result.map(_ -> "done"))));
+        return successor.isPresent();
+    }
+
     /** Returns the peer IDs of the committed voters, as far as this node knows. */
     public List<String> listVoterIds() {
         return register.listCommittedVoters().stream()
@@ -251,9 +263,12 @@ public final class RatisShardMapStore implements ShardMapStore, Leadership, Auto
     }
 
     private Optional<Voter> findSuccessor() {
+        return streamSuccessors().findFirst();
+    }
+
+    private Stream<Voter> streamSuccessors() {
         return synchronizer.listReachablePeers().stream()
-                .filter(peer -> !peer.equals(self) && register.listVoters().contains(peer))
-                .findFirst();
+                .filter(peer -> !peer.equals(self) && register.listVoters().contains(peer));
     }
 
     private void learnMap(ShardMap map) {
