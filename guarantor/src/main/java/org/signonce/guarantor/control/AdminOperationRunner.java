@@ -55,6 +55,11 @@ final class AdminOperationRunner {
             return kind != OperationKind.FAILOVER && kind != OperationKind.REOPEN;
         }
 
+        /** Returns whether this is a rebalancing move that has not sealed its parent yet. */
+        boolean isDispensable() {
+            return kind == OperationKind.REBALANCE && progress.step() == ReconfigurationProgress.Step.PRECOPY;
+        }
+
         OperationStatus getStatus() {
             return createStatus(State.RUNNING, progress.step().name().toLowerCase(Locale.ROOT), 0);
         }

@@ -1,6 +1,7 @@
 package org.signonce.guarantor.control;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -320,6 +321,11 @@ public final class Controller {
         }
         SlowNodeDetector detector = monitor.getSlowNodeDetector();
         List<String> slowNodeIds = detector.listSlowNodes();
+        runner.listRunning().stream()
+                .filter(operation -> operation.isDispensable()
+                        && !Collections.disjoint(
+                                operation.getPlan().children().getFirst().nodeIds(), slowNodeIds))
+                .forEach(operation -> runner.cancelOperation(operation, "a member is slow"));
         for (String slowNodeId : slowNodeIds) {
             for (ShardConfiguration shard : current.shards()) {
                 if (shard.findMember(slowNodeId).isEmpty()

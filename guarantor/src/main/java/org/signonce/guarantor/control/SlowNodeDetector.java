@@ -36,7 +36,7 @@ final class SlowNodeDetector {
 
     private static final long MAX_REPORT_AGE_MILLIS = 1_500;
 
-    /** For this long after it was slow, a node replaces no other. Without load it looks faster than it is. */
+    /** For this long after it was found slow with shards, a node replaces no other. Without load it looks faster than it is. */
     private static final long EXCLUSION_MILLIS = 5_000;
 
     /** For this long after it was slow, rebalancing gives a node no shard. */
@@ -51,6 +51,7 @@ final class SlowNodeDetector {
 
     private static final class History {
         long slowMillis = Long.MIN_VALUE;
+        long detectionMillis = Long.MIN_VALUE;
         long assignmentMillis = Long.MIN_VALUE;
         int doublingCount;
     }
@@ -118,7 +119,7 @@ final class SlowNodeDetector {
     /** Returns whether {@code nodeId} is clearly faster than {@code slowNodeId}, and has not been slow a moment ago. */
     boolean canReplace(String nodeId, String slowNodeId) {
         return reports.containsKey(nodeId)
-                && !wasSlowWithin(nodeId, EXCLUSION_MILLIS)
+                && !isWithinPeriod(nodeId, history -> history.detectionMillis, EXCLUSION_MILLIS)
                 && isClearlyFaster(getMeanMicros(nodeId), getPersistentMicros(slowNodeId));
     }
 
@@ -129,7 +130,7 @@ final class SlowNodeDetector {
     }
 
     boolean isAvoided(String nodeId) {
-        return wasSlowWithin(nodeId, AVOIDANCE_MILLIS);
+        return isWithinPeriod(nodeId, history -> history.slowMillis, AVOIDANCE_MILLIS);
     }
 
     long getMeanMicros(String nodeId) {
@@ -188,7 +189,11 @@ final class SlowNodeDetector {
     private void recordSlowNode(String nodeId) {
         long nowMillis = environment.getMonotonicMillis();
         History history = histories.computeIfAbsent(nodeId, _ -> new History());
-        if (history.assignmentMillis > history.slowMillis) {
+        // An assignment right after the detection is a move that had already begun.
+        if (history.slowMillis == Long.MIN_VALUE) {
+            history.detectionMillis = nowMillis;
+        } else if (history.assignmentMillis > history.detectionMillis + EXCLUSION_MILLIS / 2) {
+            history.detectionMillis = nowMillis;
             history.doublingCount = nowMillis - history.assignmentMillis < RELAPSE_MILLIS
                     ? Math.min(MAX_DOUBLINGS, history.doublingCount + 1)
                     : 0;
@@ -196,10 +201,11 @@ final class SlowNodeDetector {
         history.slowMillis = nowMillis;
     }
 
-    private boolean wasSlowWithin(String nodeId, long periodMillis) {
+    private boolean isWithinPeriod(String nodeId, ToLongFunction<History> startMillis, long periodMillis) {
         History history = histories.get(nodeId);
         return history != null
-                && history.slowMillis > environment.getMonotonicMillis() - (periodMillis << history.doublingCount);
+                && startMillis.applyAsLong(history)
+                        > environment.getMonotonicMillis() - (periodMillis << history.doublingCount);
     }
 
     private Stream<DelayReport> streamReports() {

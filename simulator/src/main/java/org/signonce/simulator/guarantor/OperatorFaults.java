@@ -35,7 +35,8 @@ public final class OperatorFaults {
         FAILED_FSYNC,
         OLD_DISK,
         EMPTY_DISK,
-        CLOCK_STEP
+        CLOCK_STEP,
+        SLOW_CPU
     }
 
     private static final DelayRange NORMAL_DISK = DelayRange.ofMicros(100, 4_000);
@@ -125,6 +126,12 @@ public final class OperatorFaults {
                 operator.installEmptyDisk(nodeId);
             }
             case CLOCK_STEP -> machine.setWallClockOffset(Duration.ofSeconds(random.nextLong(-86_400, 86_400)));
+            case SLOW_CPU ->
+                operator.throttleNode(
+                        nodeId,
+                        Duration.ofMillis(random.nextLong(30, 300)),
+                        Duration.ofMillis(random.nextLong(5, 50)),
+                        Duration.ofMillis(random.nextLong(1_000, 5_000)));
         }
     }
 

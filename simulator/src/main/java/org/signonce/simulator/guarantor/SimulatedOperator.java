@@ -1,5 +1,6 @@
 package org.signonce.simulator.guarantor;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -198,6 +199,16 @@ public final class SimulatedOperator {
         machine.replaceDisk(new SimulatedDisk());
         GuarantorNode.initialize(machine.boot().getStorage());
         machine.kill();
+    }
+
+    /** For about {@code duration}, pauses the node for {@code pauseTime} and lets it run for {@code runTime} in turn. */
+    public void throttleNode(String nodeId, Duration pauseTime, Duration runTime, Duration duration) {
+        if (duration.isPositive()) {
+            Duration period = pauseTime.plus(runTime);
+            getMachine(nodeId).pause();
+            simulation.schedule(pauseTime, getMachine(nodeId)::resume);
+            simulation.schedule(period, () -> throttleNode(nodeId, pauseTime, runTime, duration.minus(period)));
+        }
     }
 
     /** Requires that all nodes run, and that one leads. */

@@ -96,6 +96,14 @@ class MutationTest {
     }
 
     @Test
+    void findsADoubleSignatureWhenAReplacedMemberInheritsALaterPosition() {
+        assertViolationIsFound(
+                SignOnceMonitor.DOUBLE_SIGNATURE,
+                environment -> Decorators.rewriteResponses(
+                        environment, MemberMethods.GET_INSTALL_SEQUENCE, sequence -> sequence + 1_000_000));
+    }
+
+    @Test
     void findsADoubleSignatureWhenAReplaySkipsNeededRecords() {
         assertViolationIsFound(SignOnceMonitor.DOUBLE_SIGNATURE, MutationTest::skipRecordsInReplaySteps);
     }
