@@ -1,7 +1,6 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,8 +11,12 @@ import org.junit.jupiter.api.Test;
 import org.signonce.gateway.GatewayFixture.Payer;
 import org.signonce.protocol.Committee;
 import org.signonce.protocol.Payment;
+import org.signonce.protocol.Spend;
+import org.signonce.protocol.api.gateway.SettlementOutcome;
 import org.signonce.protocol.api.ledger.Operation;
+import org.signonce.protocol.api.ledger.SpendStatus;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.rpc.CallResult;
 
 /** Two committees without a common operator share the ledger's partitions. Terminals reverse taps of both. */
 @Tag("slow")
@@ -34,11 +37,60 @@ class SilentCommitteeTest {
 
     @Test
     void returnsOfAHealthyCommitteeAreInTimeWhileAnotherIsSilent() {
-        long lateCount = countLateReturns(ScriptedGuarantor.Behavior.SILENT);
+        assertThat(countLateReturns(ScriptedGuarantor.Behavior.SILENT)).isZero();
+    }
 
-        expectFailure(
-                "a committee without a quorum delays the returns of a healthy committee",
-                () -> assertThat(lateCount).isZero());
+    /** The other committee's spends have taken the merchant's whole share of the ledger's list. */
+    @Test
+    void fullListOfASilentCommitteeDelaysNoReturnOfAHealthyOne() {
+        var fixture = new GatewayFixture(1);
+        List<PublicKey> operators = fixture.keys.committee.operators();
+        List<Payer> payers = createPayers(fixture, new Committee(HEALTHY_COMMITTEE_ID, operators.subList(0, 3), 3), 8);
+        createPayers(fixture, new Committee(OTHER_COMMITTEE_ID, operators.subList(3, 5), 2), 0);
+        fixture.setBehavior(ScriptedGuarantor.Behavior.SILENT, 3, 4);
+        var backlog = new VoidedBacklog(fixture, OTHER_COMMITTEE_ID, Spend.MAX_INPUTS);
+        assertThat(backlog.listSpends(39_400)).hasSizeBetween(39_000, 39_399);
+        List<Payment> payments = payers.stream()
+                .map(Payer::signPayment)
+                .filter(payment ->
+                        fixture.ledger.getRouting().getSpendPartition(payment.spend()) == backlog.getPartition())
+                .toList();
+        List<SettlementOutcome> outcomes = new ArrayList<>();
+
+        payments.forEach(payment -> fixture.reverseUntilFinal(payment, 0, outcomes::add));
+        fixture.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(payments)
+                .isNotEmpty()
+                .allMatch(payment -> fixture.getSpendStatus(payment).certificate() != null);
+        assertThat(outcomes).hasSameSizeAs(payments).allMatch(SettlementOutcome::isReversed);
+    }
+
+    /** No gateway holds the spends of either committee, and all gateways have last tried the silent one. */
+    @Test
+    void listedSpendsOfAHealthyCommitteeAreInTimeBehindThoseOfASilentOne() {
+        var fixture = new GatewayFixture(1);
+        List<PublicKey> operators = fixture.keys.committee.operators();
+        createPayers(fixture, new Committee(HEALTHY_COMMITTEE_ID, operators.subList(0, 3), 3), 0);
+        createPayers(fixture, new Committee(OTHER_COMMITTEE_ID, operators.subList(3, 5), 2), 0);
+        fixture.setBehavior(ScriptedGuarantor.Behavior.SILENT, 3, 4);
+        var silent = new VoidedBacklog(fixture, OTHER_COMMITTEE_ID, 1);
+        VoidedBacklog healthy = Stream.generate(() -> new VoidedBacklog(fixture, HEALTHY_COMMITTEE_ID, 1))
+                .filter(backlog -> backlog.getPartition() == silent.getPartition())
+                .findFirst()
+                .orElseThrow();
+        silent.listSpends(10_000);
+        fixture.runBatches(5);
+
+        List<Spend> spends = healthy.listSpends(3_000);
+        fixture.runBatches(15);
+
+        assertThat(fixture.simulation
+                        .<CallResult<List<SpendStatus>>>await(
+                                callback -> fixture.ledger.getSpendStatuses(spends, callback))
+                        .getOrThrow())
+                .hasSize(3_000)
+                .allMatch(status -> status.certificate() != null);
     }
 
     /** Counts only the taps of the healthy committee, which has one reversal a second. */

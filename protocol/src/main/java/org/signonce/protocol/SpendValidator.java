@@ -1,6 +1,7 @@
 package org.signonce.protocol;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -136,11 +137,25 @@ public final class SpendValidator {
      */
     public @Nullable RefusalCode[] validateCertificates(
             List<Certificate> certificates, IntFunction<@Nullable Committee> committees) {
+        return validateCertificates(certificates, committees, _ -> false);
+    }
+
+    /** The same for a caller that knows for which spends the owner's signature {@code isVerified} already. */
+    public @Nullable RefusalCode[] validateCertificates(
+            List<Certificate> certificates,
+            IntFunction<@Nullable Committee> committees,
+            Predicate<SignedSpend> isVerified) {
         @Nullable RefusalCode[] refusals = new RefusalCode[certificates.size()];
         SignatureBatch batch = new SignatureBatch();
         Map<SignedRoot, Integer> rootIndexes = new LinkedHashMap<>();
-        for (Certificate certificate : certificates) {
-            addOwnerSignature(batch, certificate.signedSpend());
+        BitSet verifiedIndexes = new BitSet();
+        for (int index = 0; index < refusals.length; index++) {
+            SignedSpend spend = certificates.get(index).signedSpend();
+            if (isVerified.test(spend)) {
+                verifiedIndexes.set(index);
+            } else {
+                addOwnerSignature(batch, spend);
+            }
         }
         IdentityHashMap<SignedTree, Committee> lastCommitteeByTree = new IdentityHashMap<>();
         for (Certificate certificate : certificates) {
@@ -161,10 +176,11 @@ public final class SpendValidator {
         }
         boolean[] valid = batch.verify();
         rootIndexes.forEach((root, batchIndex) -> root.setValid(valid[batchIndex]));
+        int ownerIndex = 0;
         for (int index = 0; index < refusals.length; index++) {
             Certificate certificate = certificates.get(index);
             Committee committee = committees.apply(certificate.spend().committeeId());
-            if (!valid[index]) {
+            if (!verifiedIndexes.get(index) && !valid[ownerIndex++]) {
                 refusals[index] = RefusalCode.INVALID_SIGNATURE;
             } else if (committee == null) {
                 refusals[index] = RefusalCode.UNKNOWN_COMMITTEE;

@@ -2,7 +2,6 @@ package org.signonce.gateway.admission;
 
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.ToDoubleBiFunction;
 import org.signonce.gateway.config.GatewayConfig;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
@@ -28,6 +27,7 @@ public final class AdmissionControl {
     private final ClientLimiter suspectPayments = new ClientLimiter();
     private final ClientLimiter otherPayments = new ClientLimiter();
     private final EventLoopLoad eventLoop;
+    private long arrivalCount;
 
     public AdmissionControl(Environment environment, GatewayConfig config) {
         this.environment = environment;
@@ -52,6 +52,7 @@ public final class AdmissionControl {
      * drains the backlog of a pause.
      */
     public boolean tryAdmit(Permit permit, long nowMillis) {
+        arrivalCount++;
         long waitMillis = nowMillis - permit.arrivalMillis;
         eventLoop.recordWait(nowMillis, Math.min(waitMillis, config.deadlineMillis()));
         permit.isSuspect = suspects.contains(permit);
@@ -102,24 +103,35 @@ public final class AdmissionControl {
 
     /** Returns whether payments are short of capacity. */
     public boolean isCongested() {
-        return isCongested(
-                CommitteeLoad.MAX_QUEUEING_SHARE * config.deadlineMillis(), CommitteeLoad::getQueueingDelayMillis);
-    }
-
-    /** Returns whether work that can wait should yield to payments. It does so earlier, because that fails nothing. */
-    boolean isCongested(double maxDelayMillis) {
-        return isCongested(
-                maxDelayMillis,
-                (load, nowMillis) ->
-                        Math.max(load.getQueueingDelayMillis(nowMillis), load.getMeanVoteDelayMillis(nowMillis)));
-    }
-
-    private boolean isCongested(double maxDelayMillis, ToDoubleBiFunction<CommitteeLoad, Long> getDelayMillis) {
         long nowMillis = environment.getMonotonicMillis();
+        double maxDelayMillis = CommitteeLoad.MAX_QUEUEING_SHARE * config.deadlineMillis();
         return getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL
                 || loadsByCommittee.values().stream()
-                        .anyMatch(load -> load.isLimiting(nowMillis)
-                                || getDelayMillis.applyAsDouble(load, nowMillis) > maxDelayMillis);
+                        .anyMatch(load ->
+                                load.isLimiting(nowMillis) || load.getQueueingDelayMillis(nowMillis) > maxDelayMillis);
+    }
+
+    /** Returns the highest {@link #getDelayMillis(int)} of any committee. */
+    double getMaxDelayMillis() {
+        return loadsByCommittee.keySet().stream()
+                .mapToDouble(this::getDelayMillis)
+                .max()
+                .orElse(0);
+    }
+
+    /**
+     * Returns the delay of payments that other work with the guarantors of {@code committeeId} would add to, or infinity if payments are
+     * already held back. A committee that accepts no payments shares only the event loop with the others.
+     */
+    double getDelayMillis(int committeeId) {
+        long nowMillis = environment.getMonotonicMillis();
+        if (getAcceptedPerSecond(committeeId) < 1) {
+            return eventLoop.isSaturated(nowMillis) && getAcceptedPerSecond() >= 1 ? Double.POSITIVE_INFINITY : 0;
+        }
+        CommitteeLoad load = getLoad(committeeId);
+        return getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL || load.isLimiting(nowMillis)
+                ? Double.POSITIVE_INFINITY
+                : Math.max(load.getQueueingDelayMillis(nowMillis), load.getMeanVoteDelayMillis(nowMillis));
     }
 
     public int getInFlightCount() {
@@ -147,12 +159,22 @@ public final class AdmissionControl {
                 && loadsByCommittee.values().stream().anyMatch(load -> load.advisor.canLowerShare());
     }
 
+    /** Returns how many payments have arrived since the start, admitted or not. */
+    long getArrivalCount() {
+        return arrivalCount;
+    }
+
     double getAcceptedPerSecond() {
-        long nowMillis = environment.getMonotonicMillis();
-        return loadsByCommittee.values().stream()
-                .filter(load -> load.advisor.isActive(nowMillis))
-                .mapToDouble(load -> load.advisor.getAcceptedPerSecond())
+        return loadsByCommittee.keySet().stream()
+                .mapToDouble(this::getAcceptedPerSecond)
                 .sum();
+    }
+
+    double getAcceptedPerSecond(int committeeId) {
+        CommitteeLoad load = loadsByCommittee.get(committeeId);
+        return load != null && load.advisor.isActive(environment.getMonotonicMillis())
+                ? load.advisor.getAcceptedPerSecond()
+                : 0;
     }
 
     private CommitteeLoad getLoad(Permit permit) {

@@ -23,6 +23,14 @@ public final class ReturnBudget {
     /** Added near the deadline while the advice can still fall, because a tap that its terminal refuses needs no return. */
     private static final double MAX_ADVISED_RATIO = 2;
 
+    /**
+     * Overdue returns displace payments up to this many for each payment that arrives. More would fail nearly all taps, each of which needs a
+     * return too, and raise the rate by at most a third.
+     */
+    private static final double MAX_DISPLACING_RATIO = 3;
+
+    private static final long ARRIVAL_PERIOD_MILLIS = 1_000;
+
     /** The reserved ratio grows linearly for this long, from the time at which returns become urgent. */
     private static final double GROWTH_MILLIS = 7_500;
 
@@ -45,22 +53,51 @@ public final class ReturnBudget {
     /** Without any queueing delay, a fully used spare rate grows by this multiple of itself per second. */
     private static final double GROWTH_PER_SECOND = 1.5;
 
+    /** A gateway that accepts fewer payments in a second cannot measure the guarantors' queue, and follows the other gateways. */
+    private static final double MIN_MEASURING_RATE = 100;
+
+    /** Returns for each accepted payment from which the spare rate starts after a congestion. */
+    private static final double MIN_SPARE_RATIO = 1.0 / 8;
+
+    /** The time constant with which the spare rate falls during a congestion. Noise pauses returns, but keeps most of their rate. */
+    private static final double CONGESTED_DECAY_MILLIS = 500;
+
+    /** The spare rate grows while the delay of payments is below this share of the one at which they count as congested. */
+    private static final double GROWING_DELAY_SHARE = 0.75;
+
+    /** Committees share no guarantors, so each has its own rate. */
+    private static final class CommitteeRate {
+        final LatencyFloor floor = new LatencyFloor();
+        double spareRate = INITIAL_SPARE_RATE;
+        int votingCount;
+        long lastCountMillis;
+
+        double computeNextRate(double headroom, int spendCount) {
+            return Math.clamp(
+                    spareRate + GROWTH_PER_SECOND * Math.max(-3, headroom) * spendCount,
+                    MIN_SPARE_RATE,
+                    MAX_SPARE_RATE);
+        }
+    }
+
     private final Environment environment;
     private final AdmissionControl admission;
     private final double maxQueueingMillis;
     private final ReturnTiming timing;
-    private final Map<Integer, LatencyFloor> floorsByCommittee = new HashMap<>();
-    private double spareRate = INITIAL_SPARE_RATE;
+    private final Map<Integer, CommitteeRate> ratesByCommittee = new HashMap<>();
+    private final HeldReversals heldReversals;
 
     /** The rate that returns the backlog in time. Returns displace no more payments than this needs. */
     private double requiredRate;
 
     private double maxSpareRate = MAX_SPARE_RATE;
 
+    private double maxDisplacingRate = MAX_SPARE_RATE;
+    private long arrivalPeriodStartMillis;
+    private long earlierArrivalCount;
+
     private double voidedPerSecond;
     private long lastVoidedMillis;
-    private long refusingUntilMillis = Long.MIN_VALUE;
-    private int votingCount;
     private boolean isAcquirerCongested;
     private boolean isOverdue;
 
@@ -73,7 +110,9 @@ public final class ReturnBudget {
         this.admission = admission;
         this.maxQueueingMillis = CommitteeLoad.MAX_QUEUEING_SHARE * config.deadlineMillis();
         this.lastVoidedMillis = environment.getMonotonicMillis();
+        this.arrivalPeriodStartMillis = lastVoidedMillis;
         this.timing = new ReturnTiming(ledgerBatchMillis);
+        this.heldReversals = new HeldReversals(timing);
     }
 
     public ReturnTiming getTiming() {
@@ -90,9 +129,9 @@ public final class ReturnBudget {
     public record Backlog(int spendCount, long ageMillis, double fillRatio) {}
 
     public void updateBacklog(Backlog backlog, boolean isAnyGatewayCongested) {
-        double ageMillis = Math.max((double) backlog.ageMillis, backlog.fillRatio * timing.getTargetAgeMillis());
-        // Terminals have held a backlog of unknown age, so the spends have less time than their own age shows.
-        ageMillis += environment.getMonotonicMillis() < refusingUntilMillis ? timing.getOverdueMillis() : 0;
+        long heldMillis = heldReversals.getAgeMillis(environment.getMonotonicMillis());
+        double ageMillis =
+                Math.max((double) (backlog.ageMillis + heldMillis), backlog.fillRatio * timing.getTargetAgeMillis());
         double voidedRatio = computeVoidedPerSecond() / Math.max(1, admission.getAcceptedPerSecond());
         long overdueMillis = timing.getOverdueMillis();
         if (voidedRatio > MAX_VOIDED_RATIO || (voidedRatio > MAX_RESERVED_RATIO && isOverdue)) {
@@ -107,14 +146,36 @@ public final class ReturnBudget {
         requiredRate = Math.max(MIN_SPARE_RATE, backlog.spendCount * 1e3 / drainMillis);
         maxSpareRate = isOverdue
                 ? MAX_SPARE_RATE
-                : Math.max(INITIAL_SPARE_RATE, backlog.spendCount * 1e3 / timing.getMinDrainMillis());
+                : Math.max(
+                        INITIAL_SPARE_RATE,
+                        computeVoidedPerSecond() + backlog.spendCount * 1e3 / timing.getMinDrainMillis());
         urgency = Math.clamp((ageMillis - timing.getUrgentMillis()) / GROWTH_MILLIS, 0, 1);
         isAcquirerCongested = isAnyGatewayCongested;
+        updateMaxDisplacingRate();
     }
 
-    /** Notes that a full queue or list has refused a reversal. That counts for as long as a spend voided now may stay deferred. */
+    private void updateMaxDisplacingRate() {
+        long elapsedMillis = environment.getMonotonicMillis() - arrivalPeriodStartMillis;
+        if (elapsedMillis >= ARRIVAL_PERIOD_MILLIS) {
+            long arrivalCount = admission.getArrivalCount() - earlierArrivalCount;
+            maxDisplacingRate = arrivalCount == 0
+                    ? MAX_SPARE_RATE
+                    : Math.max(INITIAL_SPARE_RATE, MAX_DISPLACING_RATIO * arrivalCount * 1e3 / elapsedMillis);
+            arrivalPeriodStartMillis += elapsedMillis;
+            earlierArrivalCount += arrivalCount;
+        }
+    }
+
+    /** Notes that a full queue or list has refused a reversal, which its terminal keeps. */
     public void recordRefusedReversal() {
-        refusingUntilMillis = environment.getMonotonicMillis() + timing.getFirstLeaseMillis();
+        heldReversals.recordDelay(environment.getMonotonicMillis(), environment.getMonotonicMillis());
+    }
+
+    /** Notes an answer of a ledger partition whose previous one came at {@code previousMillis}. Terminals keep their reversals in an outage. */
+    public void recordLedgerAnswer(long previousMillis) {
+        if (environment.getMonotonicMillis() - previousMillis > heldReversals.getMaxGapMillis()) {
+            heldReversals.recordDelay(previousMillis, environment.getMonotonicMillis());
+        }
     }
 
     public void recordVoidedSpend() {
@@ -124,7 +185,7 @@ public final class ReturnBudget {
 
     /** Returns whether returns must yield to this gateway's payments. That cannot help if none is accepted. */
     public boolean isCongested() {
-        return admission.isCongested(getTargetDelayMillis()) && admission.getAcceptedPerSecond() >= 1;
+        return admission.getMaxDelayMillis() > getTargetDelayMillis();
     }
 
     /** Returns whether the backlog is old enough for the reserved share to grow. */
@@ -137,53 +198,63 @@ public final class ReturnBudget {
         return isOverdue;
     }
 
-    /** Returns how many spends may start in {@code interval}. A fraction is rounded at random. */
-    public int computeCount(Duration interval) {
+    /** Returns how many spends of {@code committeeId} may start in {@code interval}. A fraction is rounded at random. */
+    public int computeCount(int committeeId, Duration interval) {
+        CommitteeRate committee = getRate(committeeId);
         double ratio = MIN_RESERVED_RATIO + urgency * (MAX_RESERVED_RATIO - MIN_RESERVED_RATIO);
         if (admission.canLowerAdvice()) {
             ratio += urgency * urgency * urgency * MAX_ADVISED_RATIO;
         }
-        double acceptedRate = admission.getAcceptedPerSecond();
+        double acceptedRate = admission.getAcceptedPerSecond(committeeId);
         double rate = Math.min(ratio * acceptedRate, Math.max(MIN_RESERVED_RATIO * acceptedRate, requiredRate));
-        boolean isAnyGatewayCongested = isAcquirerCongested || isCongested();
-        if (!isOverdue && isAnyGatewayCongested) {
-            spareRate = Math.max(MIN_SPARE_RATE, rate);
+        boolean isCongested = (isAcquirerCongested && acceptedRate < MIN_MEASURING_RATE)
+                || admission.getDelayMillis(committeeId) > getTargetDelayMillis();
+        long elapsedMillis = Math.clamp(environment.getMonotonicMillis() - committee.lastCountMillis, 0, 60_000);
+        committee.lastCountMillis = environment.getMonotonicMillis();
+        if (!isOverdue && isCongested) {
+            double decayedRate = committee.spareRate * StrictMath.exp(-elapsedMillis / CONGESTED_DECAY_MILLIS);
+            committee.spareRate = Math.max(Math.max(MIN_SPARE_RATE, rate), decayedRate);
         } else {
-            spareRate = Math.min(spareRate, isAnyGatewayCongested ? requiredRate : maxSpareRate);
-            rate = Math.max(rate, votingCount < WINDOW_SECONDS * spareRate ? spareRate : 0);
+            committee.spareRate = isCongested
+                    ? Math.min(committee.spareRate, requiredRate)
+                    : Math.min(Math.max(committee.spareRate, MIN_SPARE_RATIO * acceptedRate), maxSpareRate);
+            rate = Math.max(
+                    rate, committee.votingCount < WINDOW_SECONDS * committee.spareRate ? committee.spareRate : 0);
         }
         return (int) (rate * interval.toNanos() / 1e9 + environment.getRandom().nextDouble());
     }
 
     /** Adapts the spare rate to the time in which a quorum answered a round of {@code spendCount} returns, or after which it timed out. */
     public void recordRound(int committeeId, int spendCount, long latencyMillis) {
-        LatencyFloor floor = floorsByCommittee.computeIfAbsent(committeeId, _ -> new LatencyFloor());
-        floor.recordLatency(environment.getMonotonicMillis(), latencyMillis);
+        CommitteeRate committee = getRate(committeeId);
+        committee.floor.recordLatency(environment.getMonotonicMillis(), latencyMillis);
         double usedShare = latencyMillis > MAX_LATENCY_MILLIS
                 ? latencyMillis / MAX_LATENCY_MILLIS
-                : (latencyMillis - floor.getMillis()) / getTargetDelayMillis();
+                : (latencyMillis - committee.floor.getMillis()) / getTargetDelayMillis();
         // If all rounds so far ran in an overload, their floor hides a queue that the payments show.
-        boolean mayGrow = !admission.isCongested(maxQueueingMillis / 3) || admission.getAcceptedPerSecond() < 1;
-        double nextRate = computeNextRate(Math.min(1 - usedShare, mayGrow ? 1 : BACKOFF_HEADROOM), spendCount);
-        // Up to requiredRate, only MAX_LATENCY_MILLIS limits overdue returns.
-        double overdueRate =
-                Math.min(requiredRate, computeNextRate(1 - latencyMillis / MAX_LATENCY_MILLIS, spendCount));
-        spareRate = isOverdue ? Math.max(nextRate, overdueRate) : nextRate;
+        double paymentShare = admission.getDelayMillis(committeeId) / (GROWING_DELAY_SHARE * getTargetDelayMillis());
+        double nextRate = committee.computeNextRate(
+                Math.min(1 - usedShare, Math.max(BACKOFF_HEADROOM, 1 - paymentShare)), spendCount);
+        // Up to requiredRate and maxDisplacingRate, only MAX_LATENCY_MILLIS limits overdue returns.
+        double overdueRate = Math.min(
+                Math.min(requiredRate, maxDisplacingRate),
+                committee.computeNextRate(1 - latencyMillis / MAX_LATENCY_MILLIS, spendCount));
+        committee.spareRate = isOverdue ? Math.max(nextRate, overdueRate) : nextRate;
     }
 
     /** Notes a round that the ledger or a quorum has not answered. */
-    public void recordFailedRound() {
-        spareRate = Math.min(spareRate, INITIAL_SPARE_RATE);
+    public void recordFailedRound(int committeeId) {
+        CommitteeRate committee = getRate(committeeId);
+        committee.spareRate = Math.min(committee.spareRate, INITIAL_SPARE_RATE);
     }
 
     /** Notes the change in the number of spends that await votes. */
-    public void addVotingSpends(int spendCount) {
-        votingCount += spendCount;
+    public void addVotingSpends(int committeeId, int spendCount) {
+        getRate(committeeId).votingCount += spendCount;
     }
 
-    private double computeNextRate(double headroom, int spendCount) {
-        return Math.clamp(
-                spareRate + GROWTH_PER_SECOND * Math.max(-3, headroom) * spendCount, MIN_SPARE_RATE, MAX_SPARE_RATE);
+    private CommitteeRate getRate(int committeeId) {
+        return ratesByCommittee.computeIfAbsent(committeeId, _ -> new CommitteeRate());
     }
 
     private double computeVoidedPerSecond() {

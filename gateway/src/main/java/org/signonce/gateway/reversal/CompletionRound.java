@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.signonce.client.receiver.CollectionResult;
 import org.signonce.client.receiver.Receiver;
 import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.protocol.Certificate;
+import org.signonce.protocol.CertificateBundle;
 import org.signonce.protocol.Input;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.ProvenLock;
@@ -25,7 +27,7 @@ import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.ReleaseOutcome;
 import org.signonce.protocol.api.guarantor.ReleaseRequest;
 import org.signonce.protocol.api.guarantor.ReversalProof;
-import org.signonce.protocol.api.ledger.Decision;
+import org.signonce.protocol.api.ledger.Receipt;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
 import org.signonce.protocol.api.ledger.ReversalStatus;
 import org.signonce.protocol.crypto.Hash;
@@ -44,6 +46,7 @@ final class CompletionRound {
 
     private final Context context;
     private final Listener listener;
+    private final int committeeId;
     private final List<RoundRequest> requests = new ArrayList<>();
     private int answeredCount;
     private int undecidedCount;
@@ -55,7 +58,8 @@ final class CompletionRound {
             Receiver receiver,
             LedgerClient ledger,
             ReleaseService releases,
-            ReturnBudget budget) {}
+            ReturnBudget budget,
+            BooleanSupplier usesCompactBundles) {}
 
     /** @param reversal null for a spend whose marks no caller needs */
     record Item(ReversedSpend reversed, @Nullable Reversal reversal) {
@@ -72,10 +76,11 @@ final class CompletionRound {
         void onFinished(Item item, boolean isCompleted);
 
         /** Runs once, when every vote is in or overdue. {@code hasQuorum} if k operators have answered for any item. */
-        void onVotesCollected(boolean hasQuorum);
+        void onVotesCollected(int committeeId, boolean hasQuorum);
     }
 
-    CompletionRound(Context context, Listener listener) {
+    CompletionRound(Context context, Listener listener, int committeeId) {
+        this.committeeId = committeeId;
         this.context = context;
         this.listener = listener;
     }
@@ -86,7 +91,7 @@ final class CompletionRound {
             if (result instanceof CallResult.Success<List<ReversalStatus>>(List<ReversalStatus> statuses)) {
                 fetchLocks(items, statuses);
             } else {
-                context.budget.recordFailedRound();
+                context.budget.recordFailedRound(committeeId);
                 items.forEach(item -> failItem(item, ReturnObstacle.LEDGER));
             }
         });
@@ -140,7 +145,7 @@ final class CompletionRound {
         // A slow ledger is no reason for fewer returns: only they empty its list.
         startMillis = context.environment.getMonotonicMillis();
         undecidedCount = requests.size();
-        context.budget.addVotingSpends(undecidedCount);
+        context.budget.addVotingSpends(committeeId, undecidedCount);
         List<ReversalProof> proofs =
                 requests.stream().map(request -> request.proof).distinct().toList();
         context.receiver.collectCertificates(
@@ -161,12 +166,12 @@ final class CompletionRound {
 
     private void handleResults(List<CollectionResult<RoundRequest>> decided) {
         undecidedCount -= decided.size();
-        context.budget.addVotingSpends(-decided.size());
+        context.budget.addVotingSpends(committeeId, -decided.size());
         if (undecidedCount == 0) {
             if (answeredCount == 0) {
                 recordMissingQuorum();
             }
-            listener.onVotesCollected(answeredCount > 0);
+            listener.onVotesCollected(committeeId, answeredCount > 0);
         }
         List<CollectionResult.Certified<RoundRequest>> certified = new ArrayList<>();
         List<Item> unproven = new ArrayList<>();
@@ -189,35 +194,43 @@ final class CompletionRound {
             submitCertificates(certified);
         }
         if (!unproven.isEmpty()) {
-            new CompletionRound(context, listener).start(unproven);
+            new CompletionRound(context, listener, committeeId).start(unproven);
         }
     }
 
     /** A round that has timed out may have used the operators' capacity all the same. */
     private void recordMissingQuorum() {
         long elapsedMillis = context.environment.getMonotonicMillis() - startMillis;
-        context.budget.recordFailedRound();
+        context.budget.recordFailedRound(committeeId);
         if (elapsedMillis >= VOTE_TIMEOUT.toMillis()) {
-            context.budget.recordRound(
-                    requests.getFirst().item.getSpend().committeeId(), requests.size(), elapsedMillis);
+            context.budget.recordRound(committeeId, requests.size(), elapsedMillis);
         }
     }
 
     private void submitCertificates(List<CollectionResult.Certified<RoundRequest>> certified) {
         List<Certificate> certificates =
                 certified.stream().map(CollectionResult.Certified::certificate).toList();
-        context.ledger.submitCertificates(certificates, result -> {
-            for (int index = 0; index < certified.size(); index++) {
-                Item item = certified.get(index).request().item;
-                if (!(result instanceof CallResult.Success<List<Decision>>(List<Decision> decisions))) {
-                    failItem(item, ReturnObstacle.LEDGER);
-                } else if (decisions.get(index).outcome().isRefusal()) {
-                    failItem(item, ReturnObstacle.HELD);
-                } else {
-                    listener.onFinished(item, /* isCompleted= */ true);
-                }
+        boolean isCompact = context.usesCompactBundles.getAsBoolean();
+        int partition = context.ledger
+                .getRouting()
+                .getSpendPartition(certificates.getFirst().spend());
+        context.environment.offloadIfLarge(
+                certificates.size(),
+                () -> new CertificateBundle(certificates).encode(isCompact),
+                bundle -> context.ledger.submitBundle(partition, bundle, result -> handleReceipt(certified, result)));
+    }
+
+    private void handleReceipt(List<CollectionResult.Certified<RoundRequest>> certified, CallResult<Receipt> result) {
+        for (int index = 0; index < certified.size(); index++) {
+            Item item = certified.get(index).request().item;
+            if (!(result instanceof CallResult.Success<Receipt>(Receipt receipt))) {
+                failItem(item, ReturnObstacle.LEDGER);
+            } else if (receipt.decisions().get(index).outcome().isRefusal()) {
+                failItem(item, ReturnObstacle.HELD);
+            } else {
+                listener.onFinished(item, /* isCompleted= */ true);
             }
-        });
+        }
     }
 
     private static boolean hasInvalidSuppliedLocks(CollectionResult.Refused<RoundRequest> refused) {
@@ -305,7 +318,7 @@ final class CompletionRound {
                 item.reversal.recordMarks(nowMillis);
             }
             if (answeredCount++ == 0) {
-                context.budget.recordRound(payment.spend().committeeId(), requests.size(), nowMillis - startMillis);
+                context.budget.recordRound(committeeId, requests.size(), nowMillis - startMillis);
                 context.environment.schedule(
                         RELEASE_DELAY.plusMillis(nowMillis - startMillis),
                         CompletionRound.this::releaseContestedSpends);

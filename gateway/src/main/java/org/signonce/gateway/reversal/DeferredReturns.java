@@ -9,12 +9,15 @@ import java.util.stream.IntStream;
 import org.signonce.protocol.crypto.NetworkId;
 
 /**
- * The spends that this gateway has voided and whose round has not started, by ledger partition. It may drop any of them, because the
+ * The spends of one committee that this gateway has voided and whose round has not started, by ledger partition. It may drop any of them, because the
  * ledger lists them too. But whoever takes a spend from that list needs a new proof of each lock, which the ledger has to sign.
  */
 final class DeferredReturns {
-    /** About 150,000 spends of one input. */
-    static final long MAX_BYTES = 64 << 20;
+    /** For all committees together. About 150,000 spends of one input. */
+    private static final long MAX_BYTES = 64 << 20;
+
+    /** A committee may use this much however many spends the others have. */
+    private static final long RESERVED_BYTES = 1 << 20;
 
     private static final int ENTRY_OVERHEAD_BYTES = 48;
 
@@ -22,13 +25,25 @@ final class DeferredReturns {
     @SuppressWarnings("ArrayRecordComponent")
     private record Entry(byte[] encodedSpend, long voidedMillis) {}
 
+    /** The memory that the committees of a gateway share. */
+    static final class SharedMemory {
+        private long sizeBytes;
+
+        /** Returns the used share of {@link #MAX_BYTES}. */
+        double getFillRatio() {
+            return (double) sizeBytes / MAX_BYTES;
+        }
+    }
+
     private final NetworkId networkId;
+    private final SharedMemory memory;
     private final long maxWaitMillis;
     private final List<ArrayDeque<Entry>> queuesByPartition;
     private int size;
     private long sizeBytes;
 
-    DeferredReturns(NetworkId networkId, int partitionCount, long maxWaitMillis) {
+    DeferredReturns(NetworkId networkId, int partitionCount, long maxWaitMillis, SharedMemory memory) {
+        this.memory = memory;
         this.networkId = networkId;
         this.maxWaitMillis = maxWaitMillis;
         queuesByPartition = IntStream.range(0, partitionCount)
@@ -44,9 +59,9 @@ final class DeferredReturns {
         return !queuesByPartition.get(partition).isEmpty();
     }
 
-    /** Returns the used share of {@link #MAX_BYTES}. */
-    double getFillRatio() {
-        return (double) sizeBytes / MAX_BYTES;
+    /** Returns whether the spends fit into {@link #RESERVED_BYTES}. */
+    boolean isShort() {
+        return sizeBytes < RESERVED_BYTES;
     }
 
     /** Returns for how long the oldest spend has waited, or 0 if there is none. */
@@ -59,11 +74,10 @@ final class DeferredReturns {
     }
 
     void addSpend(int partition, ReversedSpend spend, long nowMillis) {
-        if (sizeBytes < MAX_BYTES) {
+        if (memory.sizeBytes < MAX_BYTES || isShort()) {
             Entry entry = new Entry(spend.encode(), nowMillis);
             queuesByPartition.get(partition).addLast(entry);
-            size++;
-            sizeBytes += entry.encodedSpend.length + ENTRY_OVERHEAD_BYTES;
+            countEntry(entry, 1);
         }
     }
 
@@ -97,8 +111,14 @@ final class DeferredReturns {
 
     private Entry removeFirst(ArrayDeque<Entry> queue) {
         Entry entry = queue.removeFirst();
-        size--;
-        sizeBytes -= entry.encodedSpend.length + ENTRY_OVERHEAD_BYTES;
+        countEntry(entry, -1);
         return entry;
+    }
+
+    private void countEntry(Entry entry, int sign) {
+        int changeBytes = sign * (entry.encodedSpend.length + ENTRY_OVERHEAD_BYTES);
+        size += sign;
+        sizeBytes += changeBytes;
+        memory.sizeBytes += changeBytes;
     }
 }

@@ -7,6 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
@@ -17,9 +20,10 @@ import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.ReversalBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.api.ledger.SpendDetails;
-import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.protocol.crypto.SigningKey;
 import org.signonce.runtime.Backoff;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
@@ -27,7 +31,7 @@ import org.signonce.runtime.rpc.CallResult;
 /** Takes reversals from QUEUED to the ledger's answer. Those of all requests share one batch per ledger partition. */
 final class ReversalSubmitter {
     /** Covers a round trip of 200 ms at the full rate, and lets batches pass one whose answer is lost. */
-    private static final int MAX_BATCHES_IN_FLIGHT = 8;
+    static final int MAX_BATCHES_IN_FLIGHT = 8;
 
     /** A partition is slow while a batch has waited this long for its answer. */
     private static final long SLOW_BATCH_MILLIS = 1_000;
@@ -72,6 +76,9 @@ final class ReversalSubmitter {
         }
     }
 
+    /** One operation for each item. */
+    private record Submission(List<Item> items, List<SignedOperation> operations) {}
+
     ReversalSubmitter(
             Environment environment,
             ReversalService.Dependencies dependencies,
@@ -85,9 +92,7 @@ final class ReversalSubmitter {
 
     /** Returns false if the ledger's list has no space for the payee of {@code reversed}. */
     boolean tryAdmit(ReversedSpend reversed, long nowMillis) {
-        return getQueue(reversed)
-                .listings
-                .tryAdmit(reversed.signedSpend().spend().payee().key(), nowMillis);
+        return getQueue(reversed).tryAdmit(reversed.signedSpend().spend(), nowMillis);
     }
 
     boolean isPartitionSlow(ReversedSpend reversed, long nowMillis) {
@@ -117,11 +122,11 @@ final class ReversalSubmitter {
                 .ledger()
                 .getRouting()
                 .getSpendPartition(reversed.signedSpend().spend());
-        return queuesByPartition.computeIfAbsent(partition, _ -> new PartitionQueue());
+        return queuesByPartition.computeIfAbsent(partition, PartitionQueue::new);
     }
 
     /** Runs on a worker thread. A forged spend must not make this gateway refuse its valid copy. */
-    private Map<Item, SignedOperation> signOperations(List<Item> items) {
+    private Submission signOperations(List<Item> items, boolean acceptsBatch) {
         @Nullable RefusalCode[] refusals = new RefusalCode[items.size()];
         SpendValidator.checkOwnerSignatures(
                 items.stream().map(item -> item.signedSpend).toList(), refusals);
@@ -131,29 +136,29 @@ final class ReversalSubmitter {
                 items.get(index).outcome = SettlementOutcome.ofRefusal(refusal);
             }
         }
-        Map<Item, SignedOperation> operations = new LinkedHashMap<>();
-        for (Item item : items) {
-            if (!item.isCompletion() && item.outcome.refusal() == null) {
-                Operation operation = item.reversal.isListed
-                        ? new Operation.ReverseSigned(item.signedSpend)
-                        : new Operation.Reverse(item.signedSpend.spend());
-                operations.put(
-                        item,
-                        SignedOperation.sign(
-                                dependencies.networkId(),
-                                operation,
-                                0,
-                                dependencies.reversalKey().get()));
-            }
+        List<Item> submitted = items.stream()
+                .filter(item -> !item.isCompletion() && item.outcome.refusal() == null)
+                .toList();
+        SigningKey key = dependencies.reversalKey().get();
+        if (acceptsBatch && submitted.size() > 1 && submitted.stream().allMatch(item -> item.reversal.isListed)) {
+            List<SignedSpend> spends =
+                    submitted.stream().map(item -> item.signedSpend).toList();
+            return new Submission(submitted, ReversalBatch.signReversals(dependencies.networkId(), spends, key));
         }
-        return operations;
+        List<SignedOperation> operations = submitted.stream()
+                .<Operation>map(item -> item.reversal.isListed
+                        ? new Operation.ReverseSigned(item.signedSpend)
+                        : new Operation.Reverse(item.signedSpend.spend()))
+                .map(operation -> SignedOperation.sign(dependencies.networkId(), operation, 0, key))
+                .toList();
+        return new Submission(submitted, operations);
     }
 
-    private void submitOperations(Map<Item, SignedOperation> operations, Runnable onDecided) {
-        List<Item> items = List.copyOf(operations.keySet());
+    private void submitOperations(Submission submission, Runnable onDecided) {
+        List<Item> items = submission.items;
         // The ledger may apply a reversal whose receipt is lost, so it counts from its submission.
         dependencies.recentReversals().addSubmitted(listSpends(items));
-        dependencies.ledger().submitOperations(List.copyOf(operations.values()), result -> {
+        dependencies.ledger().submitOperations(submission.operations, result -> {
             List<SettlementOutcome> outcomes =
                     LedgerOutcomes.translateResult(result, items.size(), ReversalSubmitter::translateDecision);
             for (int index = 0; index < items.size(); index++) {
@@ -175,8 +180,22 @@ final class ReversalSubmitter {
         });
     }
 
-    private void fetchDetails(List<Item> batch, Runnable onFetched) {
-        List<Item> items = batch.stream().filter(Item::needsDetails).toList();
+    /**
+     * Passes each part of {@code batch} to {@code onAnswered} as soon as its outcomes are complete. The queries of amounts run at once,
+     * because each waits for the ledger's disk and mirror.
+     */
+    private void completeOutcomes(List<Item> batch, Consumer<List<Item>> onAnswered) {
+        Map<Boolean, List<Item>> itemsByNeed = batch.stream().collect(Collectors.partitioningBy(Item::needsDetails));
+        itemsByNeed.getOrDefault(true, List.of()).stream()
+                .gather(Gatherers.windowFixed(LedgerMethods.MAX_QUERY_ITEMS))
+                .forEach(items -> fetchDetails(items, () -> onAnswered.accept(items)));
+        List<Item> decided = itemsByNeed.getOrDefault(false, List.of());
+        if (!decided.isEmpty() || batch.isEmpty()) {
+            onAnswered.accept(decided);
+        }
+    }
+
+    private void fetchDetails(List<Item> items, Runnable onFetched) {
         dependencies.ledger().getSpendDetails(listSpends(items), result -> {
             for (int index = 0; index < items.size(); index++) {
                 Item item = items.get(index);
@@ -222,8 +241,9 @@ final class ReversalSubmitter {
 
     /** The reversals of one ledger partition, whose outage must not hold up the others. */
     private final class PartitionQueue {
+        private final int partition;
         private final SequencedMap<Reversal, Item> itemsByReversal = new LinkedHashMap<>();
-        private final ListingLimiter listings = new ListingLimiter();
+        private final Map<Integer, ListingLimiter> listingsByCommittee = new HashMap<>();
         private final Backoff backoff = new Backoff(ReversalLimits.BATCH_INTERVAL, MAX_DELAY, environment.getRandom());
 
         /** Of the batches in flight, oldest first. */
@@ -234,6 +254,10 @@ final class ReversalSubmitter {
         private long lastLatencyMillis;
         private boolean isScheduled;
 
+        PartitionQueue(int partition) {
+            this.partition = partition;
+        }
+
         void scheduleBatch() {
             if (!isScheduled && !itemsByReversal.isEmpty() && batchStartsMillis.size() < MAX_BATCHES_IN_FLIGHT) {
                 isScheduled = true;
@@ -242,18 +266,29 @@ final class ReversalSubmitter {
             }
         }
 
+        /** Only a spend that the ledger has voided adds a limiter, so their number is bounded by that of the committees. */
+        boolean tryAdmit(Spend spend, long nowMillis) {
+            ListingLimiter listings = listingsByCommittee.get(spend.committeeId());
+            return listings == null || listings.tryAdmit(spend.payee().key(), nowMillis);
+        }
+
         private void recordListing(Item item) {
-            PublicKey merchant = item.signedSpend.spend().payee().key();
-            if (item.outcome.refusal() == RefusalCode.OVERLOADED) {
-                listings.recordRefusal(merchant);
-            } else if (!item.isCompletion() && item.outcome.isReversed()) {
-                listings.recordListing(merchant);
+            boolean isUnlisted = item.outcome.refusal() == RefusalCode.OVERLOADED;
+            if (item.isCompletion() || !(isUnlisted || item.outcome.isReversed())) {
+                return;
+            }
+            Spend spend = item.signedSpend.spend();
+            ListingLimiter listings =
+                    listingsByCommittee.computeIfAbsent(spend.committeeId(), _ -> new ListingLimiter());
+            if (isUnlisted && !completer.tryQueueUnlistedSpend(item.reversed)) {
+                listings.recordRefusal(spend.payee().key());
+            } else {
+                listings.recordListing(spend.payee().key());
             }
         }
 
         private void recordAnswer(List<Item> items) {
             long nowMillis = environment.getMonotonicMillis();
-            items.forEach(this::recordListing);
             if (items.stream().anyMatch(item -> item.outcome.isReversed())) {
                 responsiveUntilMillis = nowMillis + RESPONSIVE_MILLIS;
                 backoff.reset();
@@ -281,6 +316,31 @@ final class ReversalSubmitter {
             return items;
         }
 
+        /** A batch is in flight until all its items have their outcomes. */
+        private final class Batch {
+            private final List<Item> items;
+            private final long startMillis;
+            private int unansweredCount;
+
+            Batch(List<Item> items, long startMillis) {
+                this.items = items;
+                this.startMillis = startMillis;
+                this.unansweredCount = items.size();
+            }
+
+            void finishItems(List<Item> answered) {
+                answered.forEach(PartitionQueue.this::recordListing);
+                unansweredCount -= answered.size();
+                if (unansweredCount == 0) {
+                    batchStartsMillis.removeFirstOccurrence(startMillis);
+                    lastLatencyMillis = environment.getMonotonicMillis() - startMillis;
+                    recordAnswer(items);
+                }
+                finishBatch(answered);
+                scheduleBatch();
+            }
+        }
+
         private void startBatch() {
             long nowMillis = environment.getMonotonicMillis();
             isScheduled = false;
@@ -291,16 +351,11 @@ final class ReversalSubmitter {
                     + Math.clamp(latencyMillis / 4, ReversalLimits.BATCH_INTERVAL.toMillis(), MAX_DELAY.toMillis());
             List<Item> items = takeBatch(nowMillis);
             batchStartsMillis.addLast(nowMillis);
-            Runnable onAnswered = () -> {
-                batchStartsMillis.removeFirstOccurrence(nowMillis);
-                lastLatencyMillis = environment.getMonotonicMillis() - nowMillis;
-                recordAnswer(items);
-                finishBatch(items);
-                scheduleBatch();
-            };
+            Consumer<List<Item>> onAnswered = new Batch(items, nowMillis)::finishItems;
+            boolean acceptsBatch = dependencies.ledgerUpgrade().acceptsReversalBatch(partition);
             environment.offload(
-                    () -> signOperations(items),
-                    operations -> submitOperations(operations, () -> fetchDetails(items, onAnswered)));
+                    () -> signOperations(items, acceptsBatch),
+                    submission -> submitOperations(submission, () -> completeOutcomes(items, onAnswered)));
             scheduleBatch();
         }
     }

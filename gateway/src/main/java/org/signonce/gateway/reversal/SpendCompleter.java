@@ -2,10 +2,13 @@ package org.signonce.gateway.reversal;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -14,6 +17,8 @@ import java.util.stream.Stream;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.ledger.LedgerRouting;
 import org.signonce.gateway.admission.ReturnBudget;
+import org.signonce.protocol.SignedSpend;
+import org.signonce.protocol.api.ledger.LedgerMethods;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
 import org.signonce.protocol.api.ledger.ReturnTiming;
 import org.signonce.protocol.api.ledger.VoidedSpendPage;
@@ -28,8 +33,14 @@ final class SpendCompleter implements CompletionRound.Listener {
     /** The budget is spent in steps of this length, and a caller waits this long for others to share its round. */
     private static final Duration STEP_INTERVAL = Duration.ofMillis(200);
 
-    /** The spends of one partition that may be in rounds. A slow ledger thus gets fewer requests instead of a queue of them. */
-    private static final int MAX_OPEN_SPENDS = 4_096;
+    /**
+     * The spends of one partition that may be in rounds. A saturated ledger divides its time by what callers have outstanding, so with fewer
+     * returns than reversals its list would fill.
+     */
+    private static final int MAX_OPEN_SPENDS = ReversalSubmitter.MAX_BATCHES_IN_FLIGHT * LedgerMethods.MAX_ITEMS;
+
+    /** How many spends of one page are attempted while their committee has no quorum. */
+    private static final int MAX_PROBES = 16;
 
     private record RoundKey(int committeeId, int partition) {}
 
@@ -40,17 +51,10 @@ final class SpendCompleter implements CompletionRound.Listener {
     private final LedgerRouting routing;
     private final List<VoidedSpendPoller> pollers;
     private final ReturnTiming timing;
-    private final SequencedMap<Reversal, ReversedSpend> awaitedSpends = new LinkedHashMap<>();
-    private final DeferredReturns deferredSpends;
+    private final Map<Integer, CommitteeReturns> returnsByCommittee = new TreeMap<>();
+    private final DeferredReturns.SharedMemory memory = new DeferredReturns.SharedMemory();
     private final int[] openCountsByPartition;
     private boolean isScheduled;
-
-    /** The budget of the steps since the last round. */
-    private int unusedBudgetCount;
-
-    private long roundDueMillis = Long.MIN_VALUE;
-
-    private boolean reachesQuorum = true;
 
     SpendCompleter(Environment environment, ReversalService.Dependencies dependencies) {
         this.dependencies = dependencies;
@@ -58,11 +62,15 @@ final class SpendCompleter implements CompletionRound.Listener {
         this.environment = environment;
         LedgerClient ledger = dependencies.ledger();
         roundContext = new CompletionRound.Context(
-                environment, dependencies.receiver(), ledger, dependencies.releases(), budget);
+                environment,
+                dependencies.receiver(),
+                ledger,
+                dependencies.releases(),
+                budget,
+                dependencies.ledgerUpgrade()::isLedgerUpgraded);
         routing = ledger.getRouting();
         int partitionCount = routing.getPartitionCount();
         timing = budget.getTiming();
-        deferredSpends = new DeferredReturns(dependencies.networkId(), partitionCount, timing.getMaxDeferralMillis());
         openCountsByPartition = new int[partitionCount];
         IntPredicate isOwnPartition = partition -> dependencies.groups().overlapsOwnLane(partition, partitionCount);
         // The other lanes' partitions share one's polls, so that the polls and rounds of a partition do not grow with
@@ -72,7 +80,7 @@ final class SpendCompleter implements CompletionRound.Listener {
                 .count();
         pollers = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> new VoidedSpendPoller(
-                        environment, ledger, timing, partition, isOwnPartition.test(partition) ? 1 : otherCount, this))
+                        environment, ledger, budget, partition, isOwnPartition.test(partition) ? 1 : otherCount, this))
                 .toList();
     }
 
@@ -88,48 +96,82 @@ final class SpendCompleter implements CompletionRound.Listener {
 
     /** Queues a round for {@code reversal}, which is DECIDED. A spend that had settled needs one only if a caller waits for its marks. */
     void queueReversal(Reversal reversal, ReversedSpend reversed) {
-        long nowMillis = environment.getMonotonicMillis();
-        if (awaitedSpends.isEmpty() && deferredSpends.getSize() == 0) {
-            // After a whole round interval without a round, other spends are unlikely to join this one.
-            if (nowMillis < roundDueMillis) {
-                roundDueMillis = nowMillis + timing.getRoundInterval().toMillis();
-            }
-            unusedBudgetCount = 0;
-        }
-        if (isAwaited(reversal, nowMillis) && awaitedSpends.size() < ReversalLimits.MAX_OPEN_REQUESTS) {
-            reversal.transitionTo(Reversal.State.COMPLETING);
-            awaitedSpends.put(reversal, reversed);
-        } else {
-            deferSpend(reversal, reversed, nowMillis);
-        }
+        getReturns(reversed.signedSpend()).addReversal(reversal, reversed, environment.getMonotonicMillis());
         scheduleStep();
     }
 
-    /** Returns the query of {@code partition} for the next {@code interval}. The partitions that have a backlog share the budget. */
-    VoidedSpendQuery createQuery(
-            int partition, boolean hasBacklog, Duration interval, List<VoidedSpendQuery.Failure> failures) {
+    /**
+     * Queues a round for a spend that the ledger has voided but not listed, unless its committee has no quorum or a backlog. A list that is
+     * full of other spends thus delays no return. The caller keeps the reversal, because nothing else repeats a round that fails.
+     */
+    boolean tryQueueUnlistedSpend(ReversedSpend reversed) {
+        CommitteeReturns returns = getReturns(reversed.signedSpend());
+        if (!returns.hasQuorum || !returns.deferredSpends.isShort()) {
+            return false;
+        }
+        returns.deferSpend(reversed, environment.getMonotonicMillis());
+        scheduleStep();
+        return true;
+    }
+
+    /**
+     * Returns how many spends the list of {@code partition} may supply for {@code interval}. The partitions that have a backlog share the
+     * budget. A query cannot name committees, so the slowest of those in the backlog counts, unless it has no quorum.
+     */
+    int computeListedCount(int partition, Duration interval) {
+        VoidedSpendPoller ownPoller = pollers.get(partition);
         double weight = pollers.stream()
-                .filter(poller -> !hasBacklog || poller.getLastPage().hasBacklog())
+                .filter(poller -> !ownPoller.getLastPage().hasBacklog()
+                        || poller.getLastPage().hasBacklog())
                 .mapToDouble(VoidedSpendPoller::getWeight)
                 .sum();
-        int count = budget.computeCount(Duration.ofNanos((long) (interval.toNanos() / Math.max(1, weight))));
+        Duration share = Duration.ofNanos((long) (interval.toNanos() / Math.max(1, weight)));
+        Set<Integer> committeeIds = ownPoller.getBacklogCommitteeIds().stream()
+                .filter(committeeId -> getReturns(committeeId).hasQuorum)
+                .collect(Collectors.toCollection(TreeSet::new));
+        int count = committeeIds.isEmpty()
+                ? streamCounts(returnsByCommittee.isEmpty() ? Set.of(0) : returnsByCommittee.keySet(), share)
+                        .max()
+                        .orElseThrow()
+                : streamCounts(committeeIds, share).min().orElseThrow();
+        return Math.min(count, countFreeSlots(partition));
+    }
+
+    /** Congestion is reported to the gateway's own lane. Among many lanes, some gateway is nearly always congested. */
+    VoidedSpendQuery createQuery(int partition, int maxCount, List<VoidedSpendQuery.Failure> failures) {
+        boolean hasQuorum = returnsByCommittee.isEmpty()
+                || returnsByCommittee.values().stream().anyMatch(returns -> returns.hasQuorum);
         return new VoidedSpendQuery(
                 dependencies.reversalKey().get().getPublicKey(),
-                Math.min(Math.min(count, countFreeSlots(partition)), VoidedSpendPage.MAX_SPENDS),
-                reachesQuorum,
-                budget.isCongested() && reachesQuorum,
+                maxCount,
+                hasQuorum,
+                budget.isCongested() && hasQuorum && pollers.get(partition).getWeight() == 1,
                 failures);
     }
 
-    void handlePage(VoidedSpendPage page) {
+    /** Of a committee without a quorum, only the first spends are attempted. The ledger keeps the others back until one of them returns. */
+    void handlePage(VoidedSpendPage page, Duration interval) {
         updateBudget();
-        startRounds(page.spends().stream()
+        List<CompletionRound.Item> items = new ArrayList<>();
+        page.spends().stream()
                 .map(spend -> new CompletionRound.Item(new ReversedSpend(spend, List.of()), null))
-                .toList());
+                .collect(
+                        Collectors.groupingBy(item -> item.getSpend().committeeId(), TreeMap::new, Collectors.toList()))
+                .forEach((committeeId, group) -> {
+                    CommitteeReturns returns = getReturns(committeeId);
+                    int count = returns.hasQuorum ? group.size() : Math.min(group.size(), MAX_PROBES);
+                    returns.chargeListedSpends(count);
+                    items.addAll(group.subList(0, count));
+                    group.subList(count, group.size()).forEach(item -> onObstacle(item, returns.quorumObstacle));
+                });
+        startRounds(items, interval);
     }
 
     @Override
     public void onObstacle(CompletionRound.Item item, ReturnObstacle obstacle) {
+        if (obstacle.kind() == ReturnObstacle.Kind.OPERATORS) {
+            getReturns(item.getSpend().committeeId()).quorumObstacle = obstacle;
+        }
         pollers.get(routing.getSpendPartition(item.getSpend()))
                 .reportFailure(item.getSpend().id(), obstacle);
     }
@@ -152,29 +194,36 @@ final class SpendCompleter implements CompletionRound.Listener {
     }
 
     @Override
-    public void onVotesCollected(boolean hasQuorum) {
-        reachesQuorum = hasQuorum;
+    public void onVotesCollected(int committeeId, boolean hasQuorum) {
+        getReturns(committeeId).hasQuorum = hasQuorum;
     }
 
-    /** The pages of a partition that is polled less often may be seconds old. */
-    private Stream<VoidedSpendPage> streamFreshPages() {
-        return pollers.stream().filter(poller -> poller.getWeight() == 1).map(VoidedSpendPoller::getLastPage);
+    private CommitteeReturns getReturns(SignedSpend spend) {
+        return getReturns(spend.spend().committeeId());
     }
 
-    private int countBacklogs() {
-        return (int) streamFreshPages().filter(VoidedSpendPage::hasBacklog).count();
+    private CommitteeReturns getReturns(int committeeId) {
+        return returnsByCommittee.computeIfAbsent(
+                committeeId,
+                _ -> new CommitteeReturns(
+                        routing,
+                        timing,
+                        new DeferredReturns(
+                                dependencies.networkId(), pollers.size(), timing.getMaxDeferralMillis(), memory)));
     }
 
-    private static boolean isAwaited(Reversal reversal, long nowMillis) {
-        return reversal.needsMarks(nowMillis)
-                || ((reversal.key.isCompletion() || reversal.awaitsReturn()) && reversal.hasRequests());
+    private IntStream streamCounts(Set<Integer> committeeIds, Duration interval) {
+        return committeeIds.stream().mapToInt(committeeId -> budget.computeCount(committeeId, interval));
     }
 
-    private void deferSpend(Reversal reversal, ReversedSpend reversed, long nowMillis) {
-        if (reversal.isVoided() && !reversal.isCompleted()) {
-            deferredSpends.addSpend(
-                    routing.getSpendPartition(reversed.signedSpend().spend()), reversed, nowMillis);
-        }
+    private Stream<DeferredReturns> streamDeferredSpends() {
+        return returnsByCommittee.values().stream().map(returns -> returns.deferredSpends);
+    }
+
+    private int countQueuedSpends() {
+        return returnsByCommittee.values().stream()
+                .mapToInt(CommitteeReturns::getSize)
+                .sum();
     }
 
     private int countFreeSlots(int partition) {
@@ -182,72 +231,61 @@ final class SpendCompleter implements CompletionRound.Listener {
     }
 
     private void updateBudget() {
+        long nowMillis = environment.getMonotonicMillis();
         var local = new ReturnBudget.Backlog(
-                deferredSpends.getSize() + awaitedSpends.size(),
-                deferredSpends.getWaitMillis(environment.getMonotonicMillis()),
-                deferredSpends.getFillRatio());
+                countQueuedSpends(),
+                streamDeferredSpends()
+                        .mapToLong(spends -> spends.getWaitMillis(nowMillis))
+                        .max()
+                        .orElse(0),
+                memory.getFillRatio());
         List<BacklogEstimator.PartitionList> lists = IntStream.range(0, pollers.size())
                 .mapToObj(partition -> new BacklogEstimator.PartitionList(
                         pollers.get(partition).getLastPage(),
-                        pollers.get(partition).getWeight() == 1 || deferredSpends.hasSpends(partition)))
+                        pollers.get(partition).getWeight() == 1
+                                || streamDeferredSpends().anyMatch(spends -> spends.hasSpends(partition))))
                 .toList();
         int groupSize = dependencies.groups().getMembership().members().size();
+        boolean isAnyGatewayCongested = pollers.stream()
+                .filter(poller ->
+                        poller.getWeight() == 1 || poller.getLastPage().hasBacklog())
+                .anyMatch(poller -> poller.getLastPage().isCongested());
         budget.updateBacklog(
-                new BacklogEstimator(timing).estimateBacklog(local, lists, groupSize),
-                streamFreshPages().anyMatch(VoidedSpendPage::isCongested));
+                new BacklogEstimator(timing).estimateBacklog(local, lists, groupSize), isAnyGatewayCongested);
     }
 
     private void scheduleStep() {
-        if (!isScheduled && (!awaitedSpends.isEmpty() || deferredSpends.getSize() > 0)) {
+        if (!isScheduled && countQueuedSpends() > 0) {
             isScheduled = true;
             environment.schedule(STEP_INTERVAL, this::runStep);
         }
     }
 
-    /** The spends of a backlog on the ledger's list are older than the deferred ones, so they get the budget first. */
     private void runStep() {
         isScheduled = false;
         long nowMillis = environment.getMonotonicMillis();
-        deferredSpends.dropExpired(nowMillis);
+        streamDeferredSpends().forEach(spends -> spends.dropExpired(nowMillis));
         updateBudget();
-        boolean hasBacklog = countBacklogs() > 0;
-        int budgetCount = budget.computeCount(STEP_INTERVAL.dividedBy(hasBacklog ? 2 : 1));
-        List<CompletionRound.Item> items = takeAwaitedSpends(Math.max(1, budgetCount), nowMillis);
-        unusedBudgetCount = hasBacklog
-                ? 0
-                : Math.max(0, Math.min(unusedBudgetCount, ReversalLimits.BATCH_SIZE) + budgetCount - items.size());
-        boolean isRoundFull = Math.min(unusedBudgetCount, deferredSpends.getSize()) >= ReversalLimits.BATCH_SIZE;
-        boolean isRoundDue = isRoundFull || nowMillis >= roundDueMillis || budget.isOverdue() || !items.isEmpty();
-        if (unusedBudgetCount > 0 && isRoundDue) {
-            deferredSpends
-                    .takeSpends(unusedBudgetCount, this::countFreeSlots)
-                    .forEach(spend -> items.add(new CompletionRound.Item(spend, null)));
-            unusedBudgetCount = 0;
-            roundDueMillis = nowMillis + timing.getRoundInterval().toMillis();
+        // The backlog of one committee must not take all free slots of a partition.
+        List<Integer> committeeIds = returnsByCommittee.keySet().stream()
+                .filter(committeeId -> getReturns(committeeId).getSize() > 0)
+                .sorted(Comparator.comparingInt(
+                        committeeId -> getReturns(committeeId).getSize()))
+                .toList();
+        for (int committeeId : committeeIds) {
+            int budgetCount = budget.computeCount(committeeId, STEP_INTERVAL);
+            startRounds(
+                    getReturns(committeeId).takeItems(budgetCount, budget.isOverdue(), this::countFreeSlots, nowMillis),
+                    STEP_INTERVAL);
         }
-        startRounds(items);
         scheduleStep();
     }
 
-    private List<CompletionRound.Item> takeAwaitedSpends(int maxCount, long nowMillis) {
-        awaitedSpends.entrySet().removeIf(entry -> {
-            boolean isAbandoned = !isAwaited(entry.getKey(), nowMillis);
-            if (isAbandoned) {
-                entry.getKey().transitionTo(Reversal.State.DECIDED);
-                deferSpend(entry.getKey(), entry.getValue(), nowMillis);
-            }
-            return isAbandoned;
-        });
-        List<CompletionRound.Item> items = new ArrayList<>();
-        while (items.size() < maxCount && !awaitedSpends.isEmpty()) {
-            Map.Entry<Reversal, ReversedSpend> entry = awaitedSpends.pollFirstEntry();
-            items.add(new CompletionRound.Item(entry.getValue(), entry.getKey()));
-        }
-        return items;
-    }
-
-    /** A round has one committee and one ledger partition, so that neither's outage holds up the others. */
-    private void startRounds(List<CompletionRound.Item> items) {
+    /**
+     * A round has one committee and one ledger partition, so that neither's outage holds up the others. Simultaneous rounds would delay the
+     * payments behind them by the sum of their costs, so they are spread over {@code interval}.
+     */
+    private void startRounds(List<CompletionRound.Item> items, Duration interval) {
         Map<RoundKey, List<CompletionRound.Item>> itemsByRound = items.stream()
                 .collect(Collectors.groupingBy(
                         item -> new RoundKey(item.getSpend().committeeId(), routing.getSpendPartition(item.getSpend())),
@@ -258,12 +296,11 @@ final class SpendCompleter implements CompletionRound.Listener {
             List<List<CompletionRound.Item>> batches = group.stream()
                     .gather(Gatherers.windowFixed(ReversalLimits.BATCH_SIZE))
                     .toList();
-            // Simultaneous rounds would delay the payments behind them by the sum of their costs.
             for (int index = 0; index < batches.size(); index++) {
                 List<CompletionRound.Item> batch = batches.get(index);
                 environment.schedule(
-                        STEP_INTERVAL.multipliedBy(index).dividedBy(batches.size()),
-                        () -> new CompletionRound(roundContext, this).start(batch));
+                        interval.multipliedBy(index).dividedBy(batches.size()),
+                        () -> new CompletionRound(roundContext, this, key.committeeId).start(batch));
             }
         });
     }

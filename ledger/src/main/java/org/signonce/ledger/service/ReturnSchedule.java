@@ -99,6 +99,10 @@ final class ReturnSchedule {
         Item(VoidedSpends.Entry entry) {
             this.entry = entry;
         }
+
+        int getCommitteeId() {
+            return PartitionKey.getCommitteeId(entry.partitionKey());
+        }
     }
 
     private final Map<Hash, Item> itemsBySpendId = new HashMap<>();
@@ -107,7 +111,9 @@ final class ReturnSchedule {
     private final SequencedSet<Item> firstLeases = new LinkedHashSet<>();
 
     private final SequencedSet<Item> leases = new LinkedHashSet<>();
-    private final TurnQueue dueSpends = new TurnQueue();
+    /** The committees that have due spends, in the order of their turns. */
+    private final SequencedMap<Integer, TurnQueue> dueByCommittee = new LinkedHashMap<>();
+
     private final SequencedSet<Item> dueByAge = new LinkedHashSet<>();
 
     /** In the order of their turns. */
@@ -182,8 +188,7 @@ final class ReturnSchedule {
         boolean wasRefused = previous != null && previous.key.obstacle.isRefusal();
         long firstProbeMillis = nowMillis + (wasRefused ? POLLS_PER_REFUSED_PROBE * pollIntervalMillis : 0);
         Lane lane = lanesByKey.computeIfAbsent(
-                new LaneKey(PartitionKey.getCommitteeId(item.entry.partitionKey()), obstacle),
-                key -> new Lane(key, firstProbeMillis));
+                new LaneKey(item.getCommitteeId(), obstacle), key -> new Lane(key, firstProbeMillis));
         lane.memberCount++;
         detachItem(item, previous != null && previous.key.obstacle.isPassedBy(obstacle));
         item.lane = lane;
@@ -228,11 +233,12 @@ final class ReturnSchedule {
                 lanesByKey.putLast(lane.key, lane);
             }
         }
-        if (!takesLease && spendIds.size() < maxCount && dueSpends.getSize() > 0) {
-            spendIds.add(rotateQueue(dueSpends));
+        // A gateway without a quorum may have one in a committee that it has not tried.
+        for (int count = takesLease ? 0 : dueByCommittee.size(); count > 0 && spendIds.size() < maxCount; count--) {
+            spendIds.add(rotateQueue(rotateCommittees()));
         }
-        while (takesLease && spendIds.size() < maxCount && (dueSpends.getSize() > 0 || !openLanes.isEmpty())) {
-            if (dueSpends.getSize() > 0) {
+        while (takesLease && spendIds.size() < maxCount && (!dueByAge.isEmpty() || !openLanes.isEmpty())) {
+            if (!dueByAge.isEmpty()) {
                 spendIds.add(leaseSpend(removeNextDue(nowMillis), nowMillis));
             }
             if (spendIds.size() < maxCount && !openLanes.isEmpty()) {
@@ -273,22 +279,40 @@ final class ReturnSchedule {
     private Hash removeNextDue(long nowMillis) {
         Item oldest = dueByAge.getFirst();
         if (nowMillis - oldest.leaseEndMillis >= OVERDUE_MILLIS && ++overduePickCount % PICKS_PER_TURN != 0) {
-            dueSpends.removeEntry(oldest.entry);
             return oldest.entry.spendId();
         }
-        return dueSpends.removeNext();
+        return rotateCommittees().removeNext();
+    }
+
+    /** Returns the due spends of the committee whose turn it is. */
+    private TurnQueue rotateCommittees() {
+        Map.Entry<Integer, TurnQueue> turn = dueByCommittee.pollFirstEntry();
+        dueByCommittee.put(turn.getKey(), turn.getValue());
+        return turn.getValue();
+    }
+
+    private void removeIfDue(Item item) {
+        if (dueByAge.remove(item)) {
+            TurnQueue queue = Objects.requireNonNull(dueByCommittee.get(item.getCommitteeId()));
+            queue.removeEntry(item.entry);
+            if (queue.getSize() == 0) {
+                dueByCommittee.remove(item.getCommitteeId());
+            }
+        }
     }
 
     private Hash leaseSpend(Hash spendId, long nowMillis) {
         Item item = Objects.requireNonNull(itemsBySpendId.get(spendId));
-        dueByAge.remove(item);
+        removeIfDue(item);
         item.leaseEndMillis = nowMillis + timing.getLeaseMillis();
         leases.add(item);
         return spendId;
     }
 
     private void makeDue(Item item) {
-        dueSpends.addEntry(item.entry, /* isNext= */ false);
+        dueByCommittee
+                .computeIfAbsent(item.getCommitteeId(), _ -> new TurnQueue())
+                .addEntry(item.entry, /* isNext= */ false);
         dueByAge.add(item);
     }
 
@@ -307,8 +331,7 @@ final class ReturnSchedule {
 
     private void detachItem(Item item, boolean opensLane) {
         if (!firstLeases.remove(item) && !leases.remove(item)) {
-            dueSpends.removeEntry(item.entry);
-            dueByAge.remove(item);
+            removeIfDue(item);
         }
         Lane lane = item.lane;
         if (lane != null) {

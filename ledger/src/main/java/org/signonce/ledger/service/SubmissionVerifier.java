@@ -23,6 +23,7 @@ import org.signonce.protocol.SpendValidator;
 import org.signonce.protocol.Statement;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.ReversalBatch;
 import org.signonce.protocol.api.ledger.SignedOperation;
 import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.protocol.crypto.PublicKey;
@@ -46,11 +47,13 @@ final class SubmissionVerifier {
     private final int partition;
     private final NetworkId networkId;
     private final SpendValidator validator;
+    private final VerifiedSpendCache verifiedSpends;
 
     SubmissionVerifier(LedgerRouting routing, int partition) {
         this.routing = routing;
         this.partition = partition;
         networkId = routing.directory().parameters().networkId();
+        verifiedSpends = new VerifiedSpendCache(networkId);
         validator = new SpendValidator(routing.directory().parameters());
     }
 
@@ -59,7 +62,9 @@ final class SubmissionVerifier {
         List<Certificate> certificates = bundles.stream()
                 .flatMap(bundle -> bundle.certificates().stream())
                 .toList();
-        @Nullable RefusalCode[] codes = validator.validateCertificates(certificates, committeesById::get);
+        @Nullable
+        RefusalCode[] codes =
+                validator.validateCertificates(certificates, committeesById::get, verifiedSpends::containsSpend);
         List<Verified> results = new ArrayList<>();
         int start = 0;
         for (Bundle bundle : bundles) {
@@ -116,19 +121,7 @@ final class SubmissionVerifier {
     /** @param isVersion2Scheduled if false, the log must stay readable by the first release */
     Verified verifyOperations(byte[] submission, boolean isVersion2Scheduled) {
         List<SignedOperation> operations = SignedOperation.LIST_CODEC.decode(networkId, submission);
-        SignatureBatch signatures = new SignatureBatch();
-        operations.forEach(signed -> signatures.add(signed.signer(), signed.id(), signed.signature()));
-        List<Integer> reversalIndexes = new ArrayList<>();
-        for (int index = 0; index < operations.size(); index++) {
-            if (operations.get(index).operation() instanceof Operation.ReverseSigned(SignedSpend spend)) {
-                signatures.add(spend.spend().owner(), spend.id(), spend.signature());
-                reversalIndexes.add(index);
-            }
-        }
-        boolean[] valid = signatures.verify();
-        for (int index = 0; index < reversalIndexes.size(); index++) {
-            valid[reversalIndexes.get(index)] &= valid[operations.size() + index];
-        }
+        boolean[] valid = verifySignatures(operations);
         @Nullable Outcome[] refusals = new Outcome[operations.size()];
         List<SignedOperation> accepted = new ArrayList<>();
         for (int index = 0; index < refusals.length; index++) {
@@ -156,6 +149,33 @@ final class SubmissionVerifier {
             }
         }
         return new Verified(new Command.RunOperations(accepted), refusals);
+    }
+
+    /** Returns for each operation whether its signer has signed it, and the owner its reversed spend. */
+    private boolean[] verifySignatures(List<SignedOperation> operations) {
+        boolean isSignedBatch = ReversalBatch.verifySignature(networkId, operations);
+        SignatureBatch signatures = new SignatureBatch();
+        for (SignedOperation signed : operations) {
+            if (!isSignedBatch) {
+                signatures.add(signed.signer(), signed.id(), signed.signature());
+            }
+            if (signed.operation() instanceof Operation.ReverseSigned(SignedSpend spend)) {
+                signatures.add(spend.spend().owner(), spend.id(), spend.signature());
+            }
+        }
+        boolean[] results = signatures.verify();
+        boolean[] valid = new boolean[operations.size()];
+        int resultIndex = 0;
+        for (int index = 0; index < valid.length; index++) {
+            valid[index] = isSignedBatch || results[resultIndex++];
+            if (operations.get(index).operation() instanceof Operation.ReverseSigned(SignedSpend spend)) {
+                valid[index] &= results[resultIndex++];
+                if (valid[index]) {
+                    verifiedSpends.addSpend(spend);
+                }
+            }
+        }
+        return valid;
     }
 
     /** The lock may be in another partition, so its proof stands for it. */

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.signonce.ledger.state.spend.VoidedSpends;
 import org.signonce.protocol.MemberSet;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.TestNetwork;
 import org.signonce.protocol.api.ledger.ReturnObstacle;
 import org.signonce.protocol.api.ledger.ReturnTiming;
@@ -37,6 +38,19 @@ class ReturnScheduleTest {
         assertThat(takeSpends(1, dueMillis)).containsExactly(entry.spendId());
         assertThat(takeSpends(2, dueMillis + TIMING.getLeaseMillis() - 1)).isEmpty();
         assertThat(takeSpends(2, dueMillis + TIMING.getLeaseMillis())).containsExactly(entry.spendId());
+    }
+
+    @Test
+    void committeesTakeTurnsWithAndWithoutLeases() {
+        IntStream.range(0, 1_000).forEach(owner -> addSpends(merchant, PartitionKey.of(1, owner), 1));
+        Hash otherCommittee = addSpends(merchant, PartitionKey.of(2, 0), 1).getFirst();
+
+        assertThat(schedule.takeSpends(1, 100, /* takesLease= */ false, 0))
+                .hasSize(2)
+                .contains(otherCommittee);
+        assertThat(schedule.takeSpends(1, 2, /* takesLease= */ true, 0))
+                .hasSize(2)
+                .contains(otherCommittee);
     }
 
     @Test

@@ -50,7 +50,7 @@ public record ReturnTiming(long batchIntervalMillis) {
 
     /** Returns the time in which spare capacity returns a large backlog. A faster pace could bring back the overload that caused it. */
     public long getMinDrainMillis() {
-        return interpolateMillis(200, 15_000);
+        return interpolateMillis(200, 5_000);
     }
 
     /** Returns the age of a backlog up to which returns leave nearly all capacity to payments that are short of it. */
