@@ -63,9 +63,32 @@ There is still no cycle. The check's recovery step had to take the holder from e
 
 **Tests.** `HandOverRestartTest.gatewayThatAloneMissesTheThirdIsReleasedBeforeItsHolderCrashes`, and `HomeSimulationTest.anyTwoMembersDecideAfterAHandOverHasEnded` with the 18 link sets.
 
+## Two more cases
+
+**A member that only its holder calls.** B can call nobody, and only A calls it. B had no contact with C, so it never asked for its release. A note of C that A relays now counts as contact.
+That changes only the time of a cancellation, and no message. In the model, 6 of the 27 link sets in which each member can be called kept a promise without this rule, and none does with it. None has a cycle.
+
+**Ready, but unable to decide.** A member whose holder was dead reported ready, and so did the third. Both are now unready while promises leave them no peer.
+
+**Tests.** `HandOverRestartTest.gatewayThatOnlyItsHolderCallsIsReleasedWhenTheThirdReturns`, `gatewaysAreNotReadyWhileADeadHolderStopsTheirGroup` and `gatewayThatAcceptsNoCallsIsNotReady`.
+`anyTwoMembersDecideAfterAHandOverHasEnded` now runs the 27 link sets.
+
+## Open: a gateway that accepts no calls counts as down
+
+Neither peer can call C, so A and B hand over. If A then dies, B stays bound, and the group stops until A runs again. 0.5.0 made no hand-over, so C decided with B, for the clients that could still reach C.
+But A could then never recover, which is the third fault above.
+
+| Option | Why not |
+|---|---|
+| B unbinds after a timeout, or when C agrees | In the model both spends win: A may be alive, and B may later restart from A alone with an empty disk |
+| Hand over only on SIGTERM | A crashed gateway would wait for C's repair. If clients cannot reach C either, as behind a wrong firewall rule, that stops the group for longer than a restart does |
+| No hand-over, and A recovers through C's own calls | It would give both. The payment IDs, the acquirer's table and the outbox positions all need a second, pushing protocol. Not built |
+
+C now reports that it is not ready as soon as the hand-over is made, so the fault shows before a second one. **Test.** `HandOverRestartTest.gatewayThatAcceptsNoCallsDecidesWithTheSurvivorOfACrash`, as an expected failure.
+
 ## Limits, cost and tests
 
-**What remains.** A member whose holder is dead or cut off from both peers stays bound, because every way to unbind it alone is one of the faults above. A member that can call neither peer, and that only its holder calls, stays bound too. A member that restarts still needs its own calls to both peers, or to its holder.
+**What remains.** A member whose holder is dead or cut off from both peers stays bound, because every way to unbind it alone is one of the faults above. A member that restarts still needs its own calls to both peers, or to its holder.
 
 **Cost.** Method 701. A member sends it ten times a second to each peer, but only while a peer is unreachable or bound. A recovery that takes over a second now causes a hand-over between the other two.
 

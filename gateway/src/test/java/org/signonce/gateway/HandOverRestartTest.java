@@ -209,9 +209,55 @@ class HandOverRestartTest {
         fixture.gatewayMachines.get(2).resume();
         fixture.runBatches(4);
 
+        assertThat(fixture.gateways[1].getStatus()).doesNotContainKey("payment_id_holder");
+
+        fixture.gatewayMachines.get(0).kill();
+        unblockCalls();
+        fixture.runBatches(4);
+        assertThat(fixture.submitPayment(1, fixture.createRequest(payer.signPayment())))
+                .isEqualTo(PaymentOutcome.ACCEPTED);
+    }
+
+    @Test
+    void gatewaysAreNotReadyWhileADeadHolderStopsTheirGroup() {
+        fixture.gatewayMachines.get(2).pause();
+        fixture.runBatches(4);
+        assertThat(List.of(fixture.gateways[0], fixture.gateways[1])).allMatch(GatewayNode::isReady);
+        fixture.gatewayMachines.get(0).kill();
+        fixture.gatewayMachines.get(2).resume();
+        fixture.runBatches(4);
+
+        assertThat(fixture.gateways[1].findUnreadyReason()).contains("after a hand-over");
+        assertThat(fixture.gateways[2].findUnreadyReason()).contains("after a hand-over");
+
+        fixture.startGateway(0);
+        fixture.awaitReady();
+        assertGroupDecides();
+    }
+
+    @Test
+    void gatewayThatAcceptsNoCallsIsNotReady() {
+        blockCalls(0, 2);
+        blockCalls(1, 2);
+        fixture.runBatches(4);
+
+        assertThat(List.of(fixture.gateways[0], fixture.gateways[1])).allMatch(GatewayNode::isReady);
+        assertThat(fixture.gateways[2].findUnreadyReason()).contains("after a hand-over");
+    }
+
+    @Test
+    void gatewayThatAcceptsNoCallsDecidesWithTheSurvivorOfACrash() {
+        blockCalls(0, 2);
+        blockCalls(1, 2);
+        fixture.runBatches(4);
+        fixture.gatewayMachines.get(0).kill();
+        fixture.runBatches(4);
+
+        PaymentOutcome outcome = fixture.submitPayment(2, fixture.createRequest(payer.signPayment()));
+
         expectFailure(
-                "a gateway that can call neither peer, and that only its holder calls, stays bound",
-                () -> assertThat(fixture.gateways[1].getStatus()).doesNotContainKey("payment_id_holder"));
+                "a gateway that accepts no calls counts as down, so the crash of another stops the group",
+                () -> assertThat(outcome).isEqualTo(PaymentOutcome.ACCEPTED));
     }
 
     /** The holder receives no report, so only its own calls can give it the position. */

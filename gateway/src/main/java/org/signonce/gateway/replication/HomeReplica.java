@@ -12,6 +12,7 @@ import org.signonce.gateway.replication.HomeMethods.CopyPurpose;
 import org.signonce.gateway.replication.HomeMethods.CopyReply;
 import org.signonce.gateway.replication.HomeMethods.CopyRequest;
 import org.signonce.gateway.replication.HomeMethods.MergeReply;
+import org.signonce.gateway.store.JournalCursor;
 import org.signonce.gateway.store.JournalPage;
 import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.gateway.store.PaymentIdStore;
@@ -77,6 +78,9 @@ final class HomeReplica {
         boolean isCallInFlight;
         boolean isCopied;
 
+        /** How far the peer had read this member's journal at its last request. */
+        JournalCursor readCursor = JournalCursor.START;
+
         /** Whether this process holds the peer's promise. */
         boolean hasPromised;
 
@@ -90,7 +94,9 @@ final class HomeReplica {
         long unreciprocatedBindingNumber = PromiseRelay.NO_BINDING;
 
         long missingFromMillis = Long.MIN_VALUE;
-        long lastRequestMillis = Long.MIN_VALUE;
+
+        /** When the peer's last copy request or note arrived. */
+        long lastMessageMillis = Long.MIN_VALUE;
 
         /** When the first of the replies arrived that have since shown the peer as recovering. */
         long recoveringSinceMillis = Long.MAX_VALUE;
@@ -120,9 +126,9 @@ final class HomeReplica {
             return recoveringSinceMillis == Long.MAX_VALUE;
         }
 
-        /** Returns whether a call in either direction has recently arrived. */
+        /** Returns whether a call in either direction has recently arrived, or a note that the other peer has relayed. */
         boolean isConnected() {
-            return !isUnreachable() || lastRequestMillis > getRunningMillis() - SILENCE_AFTER_FAILURE_MILLIS;
+            return !isUnreachable() || lastMessageMillis > getRunningMillis() - SILENCE_AFTER_FAILURE_MILLIS;
         }
 
         boolean isUnreachable() {
@@ -191,11 +197,12 @@ final class HomeReplica {
             }
         });
         environment.getNetwork().register(HomeMethods.MERGE, (_, request, responder) -> {
-            JournalPage page = store.getTable().readPage(request.cursor());
+            JournalPage page = store.getTable().readMergePage(request.cursor());
             PaymentIdEntries share = page.entries().selectForHome(request.layout(), request.groupIndex());
             responder.respond(new MergeReply(new JournalPage(share, page.endCursor(), page.isLast()), getStatus()));
         });
         relay.start();
+        recordPeerCursors();
         finishCopyIfComplete();
         pollPeriodically();
     }
@@ -214,6 +221,15 @@ final class HomeReplica {
 
     boolean mayDecideWith(int member) {
         return isReady() && (holder == NO_HOLDER || holder == member);
+    }
+
+    /** Returns whether a promise of any member is in force, and leaves this member no peer with which it can decide. */
+    boolean isBlockedByPromise() {
+        return isReady()
+                && (holder != NO_HOLDER || peers.stream().anyMatch(Peer::isBoundToOtherPeer))
+                && peers.stream()
+                        .noneMatch(other ->
+                                mayDecideWith(other.member) && !other.isMissing() && !other.isBoundToOtherPeer());
     }
 
     MemberStatus getStatus() {
@@ -262,7 +278,9 @@ final class HomeReplica {
 
     /** Serves from memory in every state, because all members may have restarted, and an unsynced entry may still be decided. */
     private CopyReply handleCopyRequest(CopyRequest request) {
-        JournalPage page = store.getTable().readPage(request.cursor());
+        JournalPage page = request.purpose() == CopyPurpose.FOLLOW
+                ? store.getTable().readFollowPage(request.cursor())
+                : store.getTable().readPage(request.cursor());
         Peer peer = peers.stream()
                 .filter(candidate -> candidate.member == request.member())
                 .findFirst()
@@ -270,7 +288,9 @@ final class HomeReplica {
         if (peer == null) {
             return new CopyReply(page, getStatus(), false, false);
         }
-        peer.lastRequestMillis = getRunningMillis();
+        peer.lastMessageMillis = getRunningMillis();
+        peer.readCursor = request.cursor();
+        recordPeerCursors();
         // A peer that accepts no calls is missing, because no member can recover from it.
         if (!peer.hasCallFailed) {
             peer.recordContact();
@@ -287,6 +307,11 @@ final class HomeReplica {
             bindingNumber++;
         }
         return new CopyReply(page, getStatus(), peer.hasPromised, givesPromise);
+    }
+
+    private void recordPeerCursors() {
+        store.getTable()
+                .recordPeerCursors(peers.stream().map(peer -> peer.readCursor).toList());
     }
 
     /** Returns a clock that stands still while this process is paused, because that silence says nothing about a peer. */
@@ -332,6 +357,7 @@ final class HomeReplica {
             if (peer.member != note.member()) {
                 continue;
             }
+            peer.lastMessageMillis = getRunningMillis();
             for (PromiseRelay.Binding cancellation : note.cancellations()) {
                 if (cancellation.peer() == membership.ownIndex()
                         && cancellation.number() != peer.cancelledBindingNumber) {
@@ -367,8 +393,8 @@ final class HomeReplica {
                 peer.recoveringSinceMillis = reply.status().isReady()
                         ? Long.MAX_VALUE
                         : Math.min(peer.recoveringSinceMillis, getRunningMillis());
-                mergeReply(peer, purpose, reply);
-                if (reply.givesPromise() && peer.cancellationCount == sentCancellationCount) {
+                boolean isMerged = tryMergeReply(peer, purpose, reply);
+                if (isMerged && reply.givesPromise() && peer.cancellationCount == sentCancellationCount) {
                     store.getTable().contestDisputedKeys();
                     peer.hasPromised = true;
                 }
@@ -428,21 +454,25 @@ final class HomeReplica {
                                         ErrorCode.UNAVAILABLE, "cannot copy the attached table of " + peer)));
     }
 
-    private void mergeReply(Peer peer, CopyPurpose purpose, CopyReply reply) {
+    /** Returns false if the table has no space, so that the page must be read again. */
+    private boolean tryMergeReply(Peer peer, CopyPurpose purpose, CopyReply reply) {
         JournalPage page = reply.page();
         boolean isRecovering = purpose == CopyPurpose.RECOVER && state == State.COPYING;
         store.raiseSeal(reply.status().seal());
+        boolean isUrgent = isRecovering || purpose == CopyPurpose.BIND;
+        store.freeSpaceForCopy();
+        if (isUrgent ? store.getTable().isFullForCopies() : store.shouldPauseCopies()) {
+            return false;
+        }
         if (isRecovering) {
             store.getTable().copyEntries(page.entries());
-        } else if (purpose == CopyPurpose.BIND || !store.shouldPauseCopies()) {
-            store.getTable().followEntries(page.entries());
         } else {
-            return;
+            store.getTable().followEntries(page.entries());
         }
         store.setCursor(peer.member, page.endCursor());
         if (!page.isLast()) {
             store.flush(() -> pollPeer(peer));
-            return;
+            return true;
         }
         store.flush(() -> {});
         // This table now has all that the peer has merged.
@@ -454,6 +484,7 @@ final class HomeReplica {
             }
             finishCopyIfComplete();
         }
+        return true;
     }
 
     private void finishCopyIfComplete() {

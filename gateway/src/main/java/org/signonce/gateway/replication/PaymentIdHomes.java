@@ -158,6 +158,9 @@ public final class PaymentIdHomes {
                         + members;
             }
         }
+        if (replica.isBlockedByPromise()) {
+            return "after a hand-over, no peer can decide payment IDs with this gateway: start or connect both other gateways of the group";
+        }
         return store.getTable().isFull() ? "the table of payment IDs is full: give the gateway a larger heap" : null;
     }
 

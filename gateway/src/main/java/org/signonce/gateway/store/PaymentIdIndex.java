@@ -24,6 +24,7 @@ final class PaymentIdIndex {
     private final PaymentIdJournal journal;
     private final int[][] shards = new int[1 << SHARD_BITS][];
     private final int[] keyCounts = new int[1 << SHARD_BITS];
+    private long keyCount;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchSlots}. */
     @SuppressWarnings("UnusedVariable")
@@ -32,6 +33,10 @@ final class PaymentIdIndex {
     PaymentIdIndex(PaymentIdJournal journal) {
         this.journal = journal;
         Arrays.fill(shards, NO_SLOTS);
+    }
+
+    long getKeyCount() {
+        return keyCount;
     }
 
     long findPosition(long key) {
@@ -60,7 +65,10 @@ final class PaymentIdIndex {
         }
         int[] slots = shards[shard];
         int index = findSlotIndex(slots, key);
-        keyCounts[shard] += slots[index] == 0 ? 1 : 0;
+        if (slots[index] == 0) {
+            keyCounts[shard]++;
+            keyCount++;
+        }
         slots[index] = getTag(key) << POSITION_BITS | (int) (position & (MAX_SPAN - 1));
     }
 
@@ -80,6 +88,7 @@ final class PaymentIdIndex {
             }
         }
         slots[gap] = 0;
+        keyCount--;
         if (--keyCounts[shard] < slots.length / 5 && slots.length > 4 * MIN_SLOTS) {
             resizeShard(shard, slots.length / 2);
         }

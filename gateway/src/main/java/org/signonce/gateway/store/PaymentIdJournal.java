@@ -17,7 +17,7 @@ final class PaymentIdJournal {
     private long startPosition;
     private long endPosition;
 
-    /** The clock and the payment count are those at the block's last append. */
+    /** The table's time and payment count are those at the block's last append. */
     static final class Block {
         private final long[] keysAndValues;
         private final char[] slots;
@@ -106,21 +106,26 @@ final class PaymentIdJournal {
         return entries;
     }
 
+    /** Returns the position of the oldest entry that {@code cursor} has not passed, or the end. */
+    long findUnreadPosition(JournalCursor cursor) {
+        long[] firstPositions = listUnreadPositions(cursor);
+        for (int index = 0; index < firstPositions.length; index++) {
+            if (firstPositions[index] < getRunEnd(index)) {
+                return firstPositions[index];
+            }
+        }
+        return endPosition;
+    }
+
     /** Returns the oldest {@code maxCount} entries that {@code cursor} has not passed. */
     JournalPage readPage(JournalCursor cursor, int maxCount) {
-        Map<Long, Long> positionsByRun = new HashMap<>();
-        cursor.positions().forEach(run -> positionsByRun.put(run.runId(), run.position()));
-        long[] firstPositions = new long[runStarts.size()];
+        long[] firstPositions = listUnreadPositions(cursor);
         List<RunPosition> endPositions = new ArrayList<>();
         long unreadCount = 0;
         for (int index = 0; index < runStarts.size(); index++) {
             RunPosition start = runStarts.get(index);
-            long runEnd =
-                    index + 1 < runStarts.size() ? runStarts.get(index + 1).position() : endPosition;
-            long first =
-                    Math.max(Math.max(startPosition, start.position()), positionsByRun.getOrDefault(start.runId(), 0L));
-            long count = Math.max(0, runEnd - first);
-            firstPositions[index] = first;
+            long first = firstPositions[index];
+            long count = Math.max(0, getRunEnd(index) - first);
             endPositions.add(new RunPosition(start.runId(), first + Math.clamp(maxCount - unreadCount, 0, count)));
             unreadCount += count;
         }
@@ -132,6 +137,20 @@ final class PaymentIdJournal {
             copiedCount += count;
         }
         return new JournalPage(entries, new JournalCursor(endPositions), unreadCount <= maxCount);
+    }
+
+    /** Returns, for each run, the position from which {@code cursor} has not read it. */
+    private long[] listUnreadPositions(JournalCursor cursor) {
+        Map<Long, Long> positionsByRun = new HashMap<>();
+        cursor.positions().forEach(run -> positionsByRun.put(run.runId(), run.position()));
+        return runStarts.stream()
+                .mapToLong(start -> Math.max(
+                        Math.max(startPosition, start.position()), positionsByRun.getOrDefault(start.runId(), 0L)))
+                .toArray();
+    }
+
+    private long getRunEnd(int runIndex) {
+        return runIndex + 1 < runStarts.size() ? runStarts.get(runIndex + 1).position() : endPosition;
     }
 
     private void copyEntries(long fromPosition, int count, PaymentIdEntries target, int targetIndex) {

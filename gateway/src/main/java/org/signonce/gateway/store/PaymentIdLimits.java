@@ -11,8 +11,8 @@ package org.signonce.gateway.store;
  */
 public record PaymentIdLimits(
         long retentionMillis, long laterPaymentCount, long renewalIntervalMillis, int blockBits, long maxEntryCount) {
-    /** Fifteen minutes, plus 15 s for a skipped renewal, 10 s from an entry to its acceptance, and clock drift. */
-    private static final long RETENTION_MILLIS = 930_000;
+    /** Fifteen minutes, plus 15 s for a skipped renewal at each of two members, 10 s from an entry to its acceptance, and clock drift. */
+    private static final long RETENTION_MILLIS = 945_000;
 
     /** The excess over 500,000 covers the payments that members enter in different orders. */
     private static final long LATER_PAYMENT_COUNT = 520_000;
@@ -27,5 +27,15 @@ public record PaymentIdLimits(
                 5_000,
                 12,
                 Math.clamp(heapBytes / 2 / BYTES_PER_ENTRY, 4 * LATER_PAYMENT_COUNT, PaymentIdIndex.MAX_SPAN / 2));
+    }
+
+    /** Returns the number of superseded entries from which a repeated payment ID is not renewed, and so not decided. */
+    long getMaxSupersededCount() {
+        return maxEntryCount / 3;
+    }
+
+    /** Returns the size from which even a recovery or a hand-over waits. */
+    long getCopyLimit() {
+        return maxEntryCount + maxEntryCount / 2;
     }
 }

@@ -18,20 +18,27 @@ import org.signonce.runtime.storage.Storage;
  * The durable state of one member of a home: its {@link PaymentIdTable}, its layout and seal, and how far it has merged each peer's journal.
  *
  * <p>The log has the journal's entries, and <em>checkpoints</em> with the rest. A checkpoint follows the entries that it describes, so every
- * prefix of the log is a consistent state.
+ * prefix of the log is a consistent state. Each record has the table time, so entries keep their age through a restart.
  */
 public final class PaymentIdStore {
     /** The layout of a member that has merged no tables yet. */
     public static final int NO_LAYOUT = -1;
 
     private static final String LOG_NAME = "payment-id-journal";
-    private static final int VERSION = 5;
+    private static final int VERSION_WITHOUT_TIME = 5;
+    private static final int VERSION = 6;
     private static final int ENTRIES_TAG = 1;
     private static final int CHECKPOINT_TAG = 2;
     private static final int MAX_MEMBERS = 3;
     private static final long MAX_PENDING_BYTES = 64 << 20;
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
     private static final long CURSOR_INTERVAL_MILLIS = 1_000;
+
+    /** How often a table without changes logs its time during one retention time. */
+    private static final int CHECKPOINTS_PER_RETENTION = 100;
+
+    /** The blocks of one page. */
+    private static final int MAX_FREED_BLOCKS_PER_COPY = 8;
 
     /** The maintenance interval while blocks are due, one of which takes about 2 ms. */
     private static final Duration BLOCK_INTERVAL = Duration.ofMillis(10);
@@ -40,6 +47,7 @@ public final class PaymentIdStore {
     private record PositionPair(long logPosition, long journalPosition) {}
 
     private final Environment environment;
+    private final PaymentIdLimits limits;
     private final PaymentIdTable table;
     private final PaymentIdJournal journal;
     private final RecordLog log;
@@ -49,7 +57,10 @@ public final class PaymentIdStore {
     private int seal;
     private long loggedEndPosition;
     private long checkpointStartPosition;
+
+    /** The table time of the last checkpoint. */
     private long checkpointMillis;
+
     private boolean haveCursorsChanged;
 
     /** The journal position before which the log has lost or damaged entries. */
@@ -58,6 +69,7 @@ public final class PaymentIdStore {
     /** Opens or creates the log, and replays it. */
     public PaymentIdStore(Environment environment, NetworkId networkId, PaymentIdLimits limits) {
         this.environment = environment;
+        this.limits = limits;
         this.table = new PaymentIdTable(
                 limits, environment::getMonotonicMillis, environment.getRandom().nextLong());
         this.journal = table.getJournal();
@@ -76,12 +88,12 @@ public final class PaymentIdStore {
         }
         damageEndPosition = 0;
         loggedEndPosition = journal.getEndPosition();
-        checkpointMillis = environment.getMonotonicMillis();
+        checkpointMillis = table.getTableMillis();
     }
 
-    /** Renews all entries, and lets them expire from now on. */
+    /** Lets the entries age and expire from now on. Requires that the recovery has ended. */
     public void startMaintenance() {
-        table.renewEntries();
+        table.startAging();
         maintainPeriodically();
     }
 
@@ -97,6 +109,17 @@ public final class PaymentIdStore {
     /** Returns whether copies that can wait must do so. */
     public boolean shouldPauseCopies() {
         return table.hasReachedLimit() || isFull();
+    }
+
+    /** Near the limit, frees space for one page, because copies can outpace the maintenance, which a recovery lacks altogether. */
+    public void freeSpaceForCopy() {
+        int blockCount = 0;
+        while (blockCount < MAX_FREED_BLOCKS_PER_COPY && table.isNearLimit() && tryFreeBlock()) {
+            blockCount++;
+        }
+        if (blockCount > 0) {
+            writeCheckpoint();
+        }
     }
 
     /** Returns the newest layout for which the table has merged all earlier decisions, or {@link #NO_LAYOUT}. */
@@ -161,13 +184,19 @@ public final class PaymentIdStore {
         if (isRepairing) {
             table.moveOldestBlock();
         }
-        boolean hasDroppedBlock = isRepairing || table.tryExpireBlock();
+        boolean hasDroppedBlock = isRepairing || tryFreeBlock();
+        long elapsedMillis = table.getTableMillis() - checkpointMillis;
         if (hasDroppedBlock
-                || (haveCursorsChanged
-                        && environment.getMonotonicMillis() - checkpointMillis >= CURSOR_INTERVAL_MILLIS)) {
+                || (haveCursorsChanged && elapsedMillis >= CURSOR_INTERVAL_MILLIS)
+                || (table.hasUnexpiredEntry(checkpointMillis)
+                        && elapsedMillis >= limits.retentionMillis() / CHECKPOINTS_PER_RETENTION)) {
             writeCheckpoint();
         }
         environment.schedule(hasDroppedBlock ? BLOCK_INTERVAL : MAINTENANCE_INTERVAL, this::maintainPeriodically);
+    }
+
+    private boolean tryFreeBlock() {
+        return table.tryExpireBlock() || table.tryCompactBlock();
     }
 
     private void writeEntries() {
@@ -175,8 +204,9 @@ public final class PaymentIdStore {
             // An entry may have been dropped before it was written.
             long position = Math.max(loggedEndPosition, journal.getStartPosition());
             int count = (int) Math.min(PaymentIdEntries.MAX_COUNT, journal.getEndPosition() - position);
-            ByteWriter writer = new ByteWriter((2 * Long.BYTES + Character.BYTES) * count + 48)
+            ByteWriter writer = new ByteWriter((2 * Long.BYTES + Character.BYTES) * count + 56)
                     .writeByte(VERSION)
+                    .writeVarint(table.getTableMillis())
                     .writeByte(ENTRIES_TAG)
                     .writeLong(table.getRunId())
                     .writeVarint(position)
@@ -191,6 +221,7 @@ public final class PaymentIdStore {
         writeEntries();
         log.append(new ByteWriter()
                 .writeByte(VERSION)
+                .writeVarint(table.getTableMillis())
                 .writeByte(CHECKPOINT_TAG)
                 .writeVarint(journal.getStartPosition())
                 .writeVarint(journal.getEndPosition())
@@ -198,7 +229,7 @@ public final class PaymentIdStore {
                 .writeVarint(seal)
                 .writeList(cursors)
                 .toByteArray());
-        checkpointMillis = environment.getMonotonicMillis();
+        checkpointMillis = table.getTableMillis();
         haveCursorsChanged = false;
         while (!positionPairs.isEmpty() && positionPairs.getFirst().journalPosition <= journal.getStartPosition()) {
             long logPosition = positionPairs.removeFirst().logPosition;
@@ -216,7 +247,11 @@ public final class PaymentIdStore {
 
     private void replayRecord(NetworkId networkId, RecordLog.Entry logged) {
         ByteReader reader = new ByteReader(networkId, logged.payload());
-        reader.expectVersion("payment ID journal record", VERSION);
+        boolean hasTime = reader.peekByte() != VERSION_WITHOUT_TIME;
+        reader.expectVersion("payment ID journal record", hasTime ? VERSION : VERSION_WITHOUT_TIME);
+        if (hasTime) {
+            table.replayTime(reader.readVarint());
+        }
         int tag = reader.readByte();
         switch (tag) {
             case ENTRIES_TAG -> {
@@ -232,7 +267,11 @@ public final class PaymentIdStore {
                 detectLoss(endPosition);
                 table.dropBefore(checkpointStartPosition);
                 table.replayEntries(0, endPosition, table.getPaymentCount(), PaymentIdEntries.NONE);
-                layout = reader.readBoundedInt("layout", Integer.MAX_VALUE) + NO_LAYOUT;
+                int loggedLayout = reader.readBoundedInt("layout", Integer.MAX_VALUE) + NO_LAYOUT;
+                if (loggedLayout > layout) {
+                    table.renewEntries();
+                }
+                layout = loggedLayout;
                 seal = reader.readBoundedInt("seal", Integer.MAX_VALUE);
                 Collections.copy(cursors, reader.readList("member count", MAX_MEMBERS, JournalCursor::readFrom));
             }

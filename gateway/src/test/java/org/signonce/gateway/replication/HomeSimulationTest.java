@@ -28,6 +28,10 @@ import org.signonce.runtime.simulated.SimulatedMachine;
  */
 class HomeSimulationTest {
     private static final PaymentIdLimits SHORT_WINDOW = new PaymentIdLimits(8_000, 20, 200, 3, 1 << 20);
+
+    /** Renewals are often refused, tables fill, and blocks are dropped early and moved. */
+    private static final PaymentIdLimits SMALL_TABLE = new PaymentIdLimits(8_000, 60, 200, 1, 240);
+
     private static final int STEP_COUNT = 2_500;
 
     private HomeFixture fixture;
@@ -49,18 +53,28 @@ class HomeSimulationTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void decidesEachPaymentIdOnce(long seed) {
-        runScenario(seed, false);
+        runScenario(seed, 1 + (int) (seed % 3), selectWindow(seed), false);
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
     void decidesEachPaymentIdOnceWithDirectedLinkFailures(long seed) {
-        runScenario(seed, true);
+        runScenario(seed, 1 + (int) (seed % 3), selectWindow(seed), true);
     }
 
-    private void runScenario(long seed, boolean hasDirectedFaults) {
-        int groupCount = 1 + (int) (seed % 3);
-        fixture = new HomeFixture(seed, groupCount, seed % 2 == 0 ? SHORT_WINDOW : HomeFixture.LONG_WINDOW);
+    /** Adds no group, because a table at its limit postpones the switch. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void decidesEachPaymentIdOnceWithSmallTables(long seed) {
+        runScenario(seed, 1, SMALL_TABLE, seed % 2 == 0);
+    }
+
+    private static PaymentIdLimits selectWindow(long seed) {
+        return seed % 2 == 0 ? SHORT_WINDOW : HomeFixture.LONG_WINDOW;
+    }
+
+    private void runScenario(long seed, int groupCount, PaymentIdLimits limits, boolean hasDirectedFaults) {
+        fixture = new HomeFixture(seed, groupCount, limits);
         random = fixture.simulation.getRandom();
         unrepairedMembers = IntStream.range(0, groupCount).map(_ -> -1).toArray();
         isPaused = new boolean[3 * groupCount];
@@ -89,8 +103,13 @@ class HomeSimulationTest {
         repairEverything();
         fixture.awaitLayout(groupCount);
         fixture.run(2_500);
+        boolean isSmall = limits.equals(SMALL_TABLE);
         for (int index = 0; index < 3 * groupCount; index++) {
+            // A full table must get space without any payment, and the next payment may fill it until its maintenance
+            // runs.
+            fixture.run(isSmall ? 2 * limits.retentionMillis() : 0);
             assertThat(fixture.decide(index, fixture.createSpend(++idCount, 0))).isEqualTo(Decision.THIS_SPEND);
+            fixture.run(isSmall ? 150 : 0);
             assertThat(fixture.decide(0, fixture.createSpend(idCount, 1))).isEqualTo(Decision.OTHER_SPEND);
         }
         for (long id = idCount; id > 0; id -= 3) {
@@ -129,13 +148,12 @@ class HomeSimulationTest {
         }
     }
 
-    /** Returns the link sets in which each member can call a peer, and a peer can call it. */
+    /** Returns the link sets that connect all members, and in which each can be called by a peer. */
     static IntStream listLinkSetsWithoutMissingMember() {
         return listLinkSets().filter(linkSet -> {
             int forward = linkSet & 7;
             int backward = linkSet >> 3;
-            return ((forward | backward << 1 | backward >> 2) & 7) == 7
-                    && ((backward | forward << 1 | forward >> 2) & 7) == 7;
+            return ((backward | forward << 1 | forward >> 2) & 7) == 7;
         });
     }
 

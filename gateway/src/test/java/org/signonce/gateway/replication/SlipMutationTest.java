@@ -77,10 +77,7 @@ class SlipMutationTest {
                                                     ? new JournalPage(PaymentIdEntries.NONE, cursor, true) : table.readPage(cursor);
                                         }
                                         public PaymentIdTable getTable() {"""),
-                                new Edit(
-                                        REPLICA,
-                                        "request) {\n        JournalPage page = store.getTable().readPage(",
-                                        "request) { JournalPage page = store.readSynced("))),
+                                new Edit(REPLICA, ": store.getTable().readPage(", ": store.readSynced("))),
                 new Slip(
                         "a member is ready before its fsync",
                         "secondDiskIsLostRightAfterARecovery",
@@ -145,8 +142,14 @@ class SlipMutationTest {
                         "the holder skips the merge",
                         "holderMissedTheDecision",
                         REPLICA,
-                        "purpose == CopyPurpose.BIND || !store.shouldPauseCopies()",
-                        "purpose != CopyPurpose.BIND"));
+                        "store.getTable().followEntries(page.entries());",
+                        "if (purpose != CopyPurpose.BIND) store.getTable().followEntries(page.entries());"),
+                new Slip(
+                        "a holder without space for the merge keeps the promise",
+                        "holderHasNoSpaceForTheDecision",
+                        REPLICA,
+                        "isMerged && reply.givesPromise()",
+                        "reply.givesPromise()"));
     }
 
     private static List<Slip> listExpirySlips() {
@@ -168,7 +171,31 @@ class SlipMutationTest {
                         "holderSawTheRenewalOnlyInARecoveredCopy",
                         TABLE,
                         "needsRenewal, RENEWING_BIT)",
-                        "needsRenewal, 0)"));
+                        "needsRenewal, 0)"),
+                new Slip(
+                        "an ID is decided although its renewal was refused",
+                        "retryFindsNoSpaceForItsRenewal",
+                        TABLE,
+                        "value = CONTESTED;",
+                        ""),
+                new Slip(
+                        "a superseded entry is dropped before the peers have read it",
+                        "holderMissedASupersededRenewal",
+                        TABLE,
+                        "journal.getFirstBlockEnd() <= peerReadPosition",
+                        "true"),
+                new Slip(
+                        "the log omits the time of an entry",
+                        "groupRestartsAfterALateDecision",
+                        STORE,
+                        ".writeVarint(table.getTableMillis())\n                    .writeByte(ENTRIES_TAG)",
+                        ".writeVarint(0).writeByte(ENTRIES_TAG)"),
+                new Slip(
+                        "copies age during a recovery",
+                        "renewalArrivesLateInALongRecovery",
+                        TABLE,
+                        "        startMillis = clock.getAsLong();\n        isAging = true;",
+                        "isAging = true;"));
     }
 
     private static List<Slip> listLayoutSlips() {

@@ -6,10 +6,12 @@ import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.FOLLOW;
 import static org.signonce.gateway.replication.HomeMethods.CopyPurpose.RECOVER;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.signonce.gateway.replication.HomeMethods.CopyPurpose;
+import org.signonce.gateway.store.PaymentIdEntries;
 import org.signonce.gateway.store.PaymentIdLimits;
 import org.signonce.protocol.Spend;
 import org.signonce.runtime.Cancellable;
@@ -182,6 +184,90 @@ final class SlipScenarios {
         trySecondSpend(A, B);
     }
 
+    void holderHasNoSpaceForTheDecision() {
+        create(1, new PaymentIdLimits(WINDOW_MILLIS, 4, 200, 3, 40), 0).startAll();
+        decideOtherIds(100, 12);
+        fixture.run(WINDOW_MILLIS * 3 / 4);
+        fixture.drop(matchCopyRequests(FOLLOW));
+        fixture.run(200);
+        fixture.stores[A]
+                .getTable()
+                .followEntries(new PaymentIdEntries(
+                        new SplittableRandom(1).longs(2 * 48).toArray()));
+        decideFirstSpendWithout(A, B);
+        fixture.drop(fixture.matchCopies(B, A, true, BIND));
+        stopThirdAndAwaitBinding();
+        fixture.restartEmpty(B);
+        fixture.run(WINDOW_MILLIS / 3);
+        trySecondSpend(A, B);
+    }
+
+    void retryFindsNoSpaceForItsRenewal() {
+        create(1, new PaymentIdLimits(WINDOW_MILLIS, 4, 200, 1, 90), 0).startAll();
+        fixture.decideAtMember(A, first);
+        for (int repetition = 0; repetition < 3; repetition++) {
+            decideOtherIds(100, 20);
+            fixture.run(WINDOW_MILLIS / 4);
+        }
+        fixture.decideAtMember(A, first);
+        fixture.run(WINDOW_MILLIS / 2);
+        trySecondSpend(A, B, C);
+    }
+
+    /** B's renewal is superseded by one that B only followed, and that therefore does not renew at A. */
+    void holderMissedASupersededRenewal() {
+        create(1, new PaymentIdLimits(WINDOW_MILLIS, 4, 200, 0, 1 << 20), 0).startAll();
+        // No entry is dropped early for one retention time after the first layout switch.
+        fixture.run(WINDOW_MILLIS);
+        fixture.decideAtMember(A, first);
+        decideOtherIds(100, 6);
+        fixture.run(WINDOW_MILLIS * 3 / 4);
+        fixture.drop(fixture.matchCopies(A, C, true, FOLLOW, BIND));
+        Cancellable copies = fixture.drop(fixture.matchCopies(A, B, true, FOLLOW, BIND));
+        fixture.run(200);
+        decideFirstSpendWithout(A, B);
+        decideOtherIds(100, 6);
+        fixture.run(1_000);
+        Cancellable agreements = fixture.drop(message -> message.hasMethod(HomeMethods.AGREE));
+        fixture.requestAtMember(C, first, 1, _ -> {});
+        fixture.run(1_000);
+        agreements.cancel();
+        copies.cancel();
+        handOverAfterTheFirstWindow();
+    }
+
+    void groupRestartsAfterALateDecision() {
+        create(1, new PaymentIdLimits(WINDOW_MILLIS, 4, 200, 1, 1 << 20), 0).startAll();
+        fixture.run(WINDOW_MILLIS * 3 / 4);
+        fixture.decideAtMember(A, first);
+        decideOtherIds(100, 20);
+        fixture.run(2_000);
+        IntStream.of(A, B, C).forEach(fixture::restart);
+        fixture.run(WINDOW_MILLIS / 2);
+        trySecondSpend(A, B, C);
+    }
+
+    /** A copies the first entry from B, and much later skips the renewal, because the same recovery has already copied the ID. */
+    void renewalArrivesLateInALongRecovery() {
+        create(1, new PaymentIdLimits(WINDOW_MILLIS, 4, 200, 0, 1 << 20), 0).startAll();
+        fixture.decideAtMember(A, first);
+        decideOtherIds(100, 20);
+        Cancellable copies = fixture.drop(fixture.matchCopies(A, C, true, RECOVER));
+        Cancellable lastPages = fixture.drop(fixture.matchCopies(A, B, false, RECOVER)
+                .and(message -> message.findResponse(HomeMethods.COPY)
+                        .filter(reply -> reply.page().isLast())
+                        .isPresent()));
+        fixture.restartEmpty(A);
+        fixture.run(WINDOW_MILLIS * 3 / 4);
+        fixture.decideAtMember(B, first);
+        copies.cancel();
+        lastPages.cancel();
+        fixture.await(fixture.homes[A]::isRecovered);
+        fixture.run(1_000);
+        decideOtherIds(200, 20);
+        handOverAfterTheFirstWindow();
+    }
+
     void retryIsDecidedLateInTheWindow() {
         decideAndAgeFirstSpend();
         fixture.decideAtMember(A, first);
@@ -347,8 +433,12 @@ final class SlipScenarios {
     private void decideAndAgeFirstSpend() {
         create(1, new PaymentIdLimits(WINDOW_MILLIS, 4, 200, 1, 1 << 20), 0).startAll();
         fixture.decideAtMember(A, first);
-        LongStream.range(100, 120).forEach(id -> fixture.decideAtMember(A, fixture.createSpend(id, 0)));
+        decideOtherIds(100, 20);
         fixture.run(WINDOW_MILLIS * 3 / 4);
+    }
+
+    private void decideOtherIds(long firstId, int count) {
+        LongStream.range(firstId, firstId + count).forEach(id -> fixture.decideAtMember(A, fixture.createSpend(id, 0)));
     }
 
     private void handOverAfterTheFirstWindow() {

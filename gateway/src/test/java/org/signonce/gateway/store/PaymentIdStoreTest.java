@@ -3,12 +3,12 @@ package org.signonce.gateway.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.signonce.gateway.store.PaymentIdEntries.ABSENT;
 import static org.signonce.gateway.store.PaymentIdEntries.CONTESTED;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,11 +25,14 @@ import org.signonce.runtime.rpc.Endpoint;
 import org.signonce.runtime.simulated.SimulatedDisk;
 import org.signonce.runtime.simulated.SimulatedMachine;
 import org.signonce.runtime.simulated.Simulation;
+import org.signonce.runtime.storage.RecordLog;
 
 /** Compares one member's table and log with a map, through expiry, restarts and damage. */
 class PaymentIdStoreTest {
     private static final NetworkId NETWORK_ID = new NetworkId(Hash.ZERO);
     private static final PaymentIdLimits SMALL = new PaymentIdLimits(4_000, 300, 100, 4, 100_000);
+
+    private static final PaymentIdLimits TIGHT = new PaymentIdLimits(4_000, 300, 100, 4, 1_000);
 
     private Simulation simulation;
     private SimulatedMachine machine;
@@ -136,18 +139,80 @@ class PaymentIdStoreTest {
     }
 
     @Test
-    void restartRenewsTheAge() {
+    void entryKeepsItsAgeThroughRestartsWhoseDurationDoesNotCount() {
         startStore(1, SMALL);
         store.getTable().assignEntries(createEntry(1, 5));
         assignRandomIds(20, 1);
         assignRandomIds(1_000, 2);
+
+        for (int restart = 0; restart < 3; restart++) {
+            simulation.runFor(Duration.ofMillis(1_300));
+            machine.losePower();
+            simulation.runFor(Duration.ofSeconds(10));
+            openStore();
+        }
+
+        assertThat(store.getTable().getValue(1)).isEqualTo(5);
+        simulation.runFor(Duration.ofMillis(700));
+        assertThat(store.getTable().getValue(1)).isEqualTo(ABSENT);
+    }
+
+    @Test
+    void layoutSwitchRenewsTheAgeAlsoInAReplay() {
+        startStore(1, SMALL);
+        store.raiseLayout(1);
+        store.getTable().assignEntries(createEntry(1, 5));
+        assignRandomIds(20, 1);
+        assignRandomIds(1_000, 2);
         simulation.runFor(Duration.ofMillis(3_900));
+        store.raiseLayout(2);
+
+        restartStore();
+        simulation.runFor(Duration.ofMillis(3_900));
+
+        assertThat(store.getTable().getValue(1)).isEqualTo(5);
+    }
+
+    @Test
+    void recordWithoutATimeStaysForTheWholeRetentionTime() {
+        startStore(1, SMALL);
+        machine.kill();
+        machine.replaceDisk(new SimulatedDisk());
+        RecordLog log = machine.boot().getStorage().createLog("payment-id-journal");
+        // Version 5: the entry 1 -> 5 in the run 9 at position 0, after one payment.
+        log.append(HexFormat.of()
+                .parseHex(
+                        "0501" + "0000000000000009" + "0001" + "01" + "0000000000000001" + "0000000000000005" + "00"));
+        simulation.awaitCompletion(log::awaitDurable);
+        machine.kill();
+        openStore();
+        assignRandomIds(20, 1);
+        assignRandomIds(1_000, 2);
 
         restartStore();
         simulation.runFor(Duration.ofMillis(3_900));
         assertThat(store.getTable().getValue(1)).isEqualTo(5);
         simulation.runFor(Duration.ofMillis(500));
         assertThat(store.getTable().getValue(1)).isEqualTo(ABSENT);
+    }
+
+    @Test
+    void recoveryAtTheCopyLimitWaitsUntilOldEntriesExpire() {
+        startStore(1, TIGHT);
+        assignRandomIds(500, 1);
+        assignRandomIds(400, 2);
+        machine.losePower();
+        store = new PaymentIdStore(machine.boot(), NETWORK_ID, limits);
+        PaymentIdEntries copies = createRandomEntries(600, new SplittableRandom(3));
+        assertThat(store.getTable().isFullForCopies()).isFalse();
+        store.getTable().copyEntries(copies);
+        store.freeSpaceForCopy();
+        assertThat(store.getTable().isFullForCopies()).isTrue();
+
+        simulation.runFor(Duration.ofMillis(4_100));
+        store.freeSpaceForCopy();
+
+        assertThat(store.getTable().isFullForCopies()).isFalse();
     }
 
     @Test
@@ -238,17 +303,100 @@ class PaymentIdStoreTest {
 
     @Test
     void repeatedPaymentsStayWithinTheLimit() {
-        startStore(1, new PaymentIdLimits(4_000, 300, 100, 4, 1_000));
+        startStore(1, TIGHT);
         assignRandomIds(1, 1);
         for (int repetition = 0; repetition < 50; repetition++) {
             assignRandomIds(200, 2);
             simulation.runFor(Duration.ofMillis(300));
         }
-        long entryCount = store.getTable().getEntryCount();
 
-        expectFailure(
-                "repeated payments grow the table of payment IDs past its limit",
-                () -> assertThat(entryCount).isLessThanOrEqualTo(limits.maxEntryCount() + limits.laterPaymentCount()));
+        assertThat(store.getTable().getEntryCount()).isLessThan(limits.maxEntryCount());
+        assertThat(store.isFull()).isFalse();
+    }
+
+    @Test
+    void idIsDecidedAgainOneRetentionTimeAfterTheRepetitionsWithoutNewPayments() {
+        startStore(1, TIGHT);
+        store.getTable().assignEntries(createEntry(1, 5));
+        for (int repetition = 0; repetition < 5; repetition++) {
+            assignRandomIds(200, 2);
+            simulation.runFor(Duration.ofMillis(300));
+        }
+        assertThat(store.getTable().assignEntries(createEntry(1, 7)).getValue(0))
+                .isEqualTo(CONTESTED);
+        assertThat(store.getTable().assignEntries(createEntry(2, 7)).getValue(0))
+                .isEqualTo(7);
+
+        simulation.runFor(Duration.ofMillis(4_000));
+
+        assertThat(store.getTable().assignEntries(createEntry(1, 7)).getValue(0))
+                .isEqualTo(5);
+    }
+
+    @Test
+    void refusedRenewalDoesNotContestTheIdAtAPeerThatLacksIt() {
+        startStore(1, TIGHT);
+
+        store.getTable().assignEntries(createEntry(1, CONTESTED));
+
+        assertThat(store.getTable().getValue(1)).isEqualTo(ABSENT);
+    }
+
+    /** Phases of mostly repeated payments alternate with phases of mostly new ones, while the peers read or do not. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void matchesAMapWithinItsLimitsUnderRepetitionsAndRestarts(long seed) {
+        startStore(seed, TIGHT);
+        RandomGenerator random = new Random(seed);
+        Map<Long, Expected> model = new HashMap<>();
+        List<Long> keys = new ArrayList<>();
+        long paymentCount = 0;
+        int refusalCount = 0;
+        int expiredCount = 0;
+        for (int step = 0; step < 30_000; step++) {
+            simulation.runFor(Duration.ofMillis(random.nextInt(6)));
+            if (random.nextInt(500) == 0) {
+                restartStore();
+            }
+            if (seed % 2 == 0 && step % 20 == 0) {
+                store.getTable().recordPeerCursors(List.of());
+            }
+            assertThat(store.getTable().getEntryCount())
+                    .isLessThanOrEqualTo(TIGHT.maxEntryCount() + TIGHT.laterPaymentCount() + 16);
+            if (store.isFull()) {
+                continue;
+            }
+            boolean isNew = keys.isEmpty() || random.nextInt(100) < (step / 5_000 % 2 == 0 ? 2 : 50);
+            int keyCount = random.nextInt(10) == 0 ? keys.size() : Math.min(keys.size(), 100);
+            long key = isNew ? random.nextLong() : keys.get(keys.size() - 1 - random.nextInt(keyCount));
+            Expected old = model.get(key);
+            if (old != null && store.getTable().getValue(key) == ABSENT) {
+                assertThat(getMillis() - old.renewalMillis)
+                        .isGreaterThanOrEqualTo(TIGHT.retentionMillis() - 3 * TIGHT.renewalIntervalMillis());
+                assertThat(paymentCount - old.paymentCount).isGreaterThanOrEqualTo(TIGHT.laterPaymentCount());
+                expiredCount++;
+                keys.remove(key);
+                continue;
+            }
+            long value = 5 + 2L * random.nextInt(2);
+            long assigned =
+                    store.getTable().assignEntries(createEntry(key, value)).getValue(0);
+            if (old == null) {
+                assertThat(assigned).isEqualTo(value);
+                model.put(key, new Expected(value, false, getMillis(), ++paymentCount));
+                keys.add(key);
+            } else if (assigned == CONTESTED) {
+                assertThat(store.getTable().getValue(key)).isEqualTo(old.value);
+                refusalCount++;
+            } else {
+                assertThat(assigned).isEqualTo(old.value);
+                model.put(key, new Expected(old.value, false, getMillis(), old.paymentCount));
+            }
+        }
+
+        assertThat(refusalCount).isGreaterThan(100);
+        assertThat(expiredCount).isGreaterThan(100);
+        assertThat(machine.getDisk().listFiles()).hasSizeLessThan(40);
     }
 
     private JournalCursor writeLogWithCursor() {
