@@ -265,13 +265,16 @@ export class GatewayClient {
     const isAccepting = this.#isLastPaymentAccepted && !this.#throttle.needsAdvice;
     if (!this.router.hasUsableGateway() && !isAccepting) return false;
     if (this.#throttle.tryAdmit()) return true;
-    if (this.#lastSpend !== undefined && this.#throttle.tryBeginRenewal()) {
-      // If the call fails, the advice lapses.
-      this.#sendPayments(this.router.selectNextGateway(this.#lastSpend, []), [], ADVICE_VALIDITY_MILLIS).catch(
-        () => {},
-      );
-    }
+    this.#throttle.scheduleRenewal(() => this.#renewAdvice());
     return false;
+  }
+
+  /** The second gateway answers, so that one slow gateway cannot keep the terminal throttled. If the call fails, the advice lapses. */
+  #renewAdvice(): void {
+    if (this.#lastSpend === undefined) return;
+    const first = this.router.selectNextGateway(this.#lastSpend, []);
+    const gateway = this.router.selectGateway(this.#lastSpend, [first]) ?? first;
+    this.#sendPayments(gateway, [], ADVICE_VALIDITY_MILLIS).catch(() => {});
   }
 
   /**

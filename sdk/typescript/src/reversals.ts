@@ -11,6 +11,8 @@ const MAX_BATCH_SIZE = 128;
 const MAX_BATCH_PAYMENT_BYTES = 128 << 10;
 const FIRST_DELAY_MILLIS = 250;
 const MAX_DELAY_MILLIS = 2_000;
+/** The taps of many terminals fail together, and their reversals must not all arrive while the gateways still recover. */
+const MAX_FAILURE_DELAY_MILLIS = 2_500;
 /** A gateway that answers `overloaded` only after this time has submitted the reversals, and the ledger is slow. */
 const SLOW_LEDGER_MILLIS = 1_500;
 
@@ -44,7 +46,7 @@ export class ReversalQueue {
   readonly #unsentPayments = new Set<Payment>();
   #isRunning = false;
   #isStopped = false;
-  /** The first reversal after a pause is sent at once, and the following ones share requests. */
+  /** While the network fails taps, their reversals share requests. */
   #nextRequestMillis = 0;
   /** The error that stopped the queue, which only a failed store causes. */
   failure: unknown;
@@ -59,11 +61,17 @@ export class ReversalQueue {
     return this.#payments.size;
   }
 
-  add(payment: Payment): void {
+  /** `isNetworkFailure` is whether the tap timed out or got a retryable refusal, as many others then do. */
+  add(payment: Payment, isNetworkFailure: boolean): void {
     this.#payments.add(payment);
     this.#unsentPayments.add(payment);
     if (this.#isRunning) return;
     this.#isRunning = true;
+    if (isNetworkFailure) {
+      const intervalMillis = computeRequestIntervalMillis(this.gateways.network.batchIntervalMillis);
+      const delayMillis = Math.random() * Math.min(intervalMillis, MAX_FAILURE_DELAY_MILLIS);
+      this.#nextRequestMillis = Math.max(this.#nextRequestMillis, performance.now() + delayMillis);
+    }
     this.#drainQueue().catch((error) => {
       this.failure = error;
     });
@@ -85,10 +93,12 @@ export class ReversalQueue {
       const batch = this.#selectBatch(failureCount > 0);
       const { router } = this.gateways;
       const { spend } = (batch[0] as Payment).signedSpend;
+      // Taps that fail together are mostly of one overloaded lane, so the terminals spread such batches over all lanes.
+      const subject = batch.length === 1 ? spend : { committeeId: spend.committeeId, owner: this.credential.token };
       // Silence and overload do not count, because the handshakes with further gateways would overload those too.
       const gateway: Endpoint = isGatewayOutdated
-        ? router.selectAmongAll(spend, failedGateways)
-        : router.selectNextGateway(spend, failedGateways);
+        ? router.selectAmongAll(subject, failedGateways)
+        : router.selectNextGateway(subject, failedGateways);
       const startMillis = performance.now();
       const outcomes = await this.gateways.reversePayments(gateway, this.credential, batch).catch((error) => {
         if (error instanceof CallError) return [];
@@ -99,7 +109,8 @@ export class ReversalQueue {
       // Smaller batches or another gateway would only delay or repeat the reversals that wait for a slow ledger.
       const hasProgress = reversed.length > 0 || (!hasFailed && performance.now() - startMillis >= SLOW_LEDGER_MILLIS);
       if (hasFailed || !hasProgress) failedGateways.push(gateway);
-      if (reversed.length > 0) {
+      // Once a second gateway has refused for overload, a prompt repetition would only add to that.
+      if (reversed.length > 0 || (!hasFailed && failedGateways.length > 1)) {
         const intervalMillis = computeRequestIntervalMillis(this.gateways.network.batchIntervalMillis);
         this.#nextRequestMillis = startMillis + intervalMillis * (0.5 + Math.random() / 2);
       }

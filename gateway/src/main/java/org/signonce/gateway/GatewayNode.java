@@ -224,6 +224,7 @@ public final class GatewayNode implements Node {
                         ledger,
                         ledgerUpgrade,
                         receiver,
+                        admission,
                         returnBudget,
                         recentReversals,
                         merchants,
@@ -372,6 +373,11 @@ public final class GatewayNode implements Node {
     /** Returns the service that accepts payments. The node must be started. */
     public PaymentService getPaymentService() {
         return getComponents().payments;
+    }
+
+    /** See {@link AdmissionControl#isSaturated}. The node must be started. */
+    public boolean isSaturated() {
+        return getComponents().admission.isSaturated();
     }
 
     /** Returns the entry point for clients' payments. The node must be started. */

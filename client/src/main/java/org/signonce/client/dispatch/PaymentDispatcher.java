@@ -32,9 +32,6 @@ public final class PaymentDispatcher {
     /** A reply this long after the deadline decides nothing, but still carries advice and shows that the gateway is alive. */
     private static final long LATE_REPLY_MILLIS = 1_000;
 
-    private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(600);
-    private static final int RENEWALS_PER_TAP = 4;
-
     private final Environment environment;
     private final GatewayRouter router;
     private final GatewayClient client;
@@ -46,7 +43,6 @@ public final class PaymentDispatcher {
     private final Set<Call> unansweredCalls = new LinkedHashSet<>();
     private long lastPartitionKey;
     private boolean isLastPaymentAccepted;
-    private int remainingRenewalCount;
 
     /** One payment in flight. */
     public static final class Dispatch {
@@ -105,31 +101,12 @@ public final class PaymentDispatcher {
         if (!router.hasUsableGateway() && !isAccepting) {
             return false;
         }
-        if (throttle.needsAdvice()) {
-            scheduleRenewals();
+        boolean isAdmitted = throttle.tryAdmit();
+        if (!isAdmitted) {
+            // The second gateway answers, so that one slow gateway cannot keep the terminal throttled.
+            throttle.scheduleRenewal(() -> client.fetchAdvice(router.selectGateway(lastPartitionKey, 1), throttle));
         }
-        return throttle.tryAdmit();
-    }
-
-    /**
-     * A terminal that refuses its taps gets no replies, and would learn late that the overload has ended. It asks its second gateway, so
-     * that one slow gateway cannot keep it throttled.
-     */
-    private void scheduleRenewals() {
-        boolean isScheduled = remainingRenewalCount > 0;
-        remainingRenewalCount = RENEWALS_PER_TAP;
-        if (!isScheduled) {
-            environment.schedule(RENEWAL_INTERVAL, this::renewAdvice);
-        }
-    }
-
-    private void renewAdvice() {
-        if (throttle.isAdviceOlderThan(RENEWAL_INTERVAL.dividedBy(2)) && !router.areAllDown()) {
-            client.fetchAdvice(router.selectGateway(lastPartitionKey, 1), throttle);
-        }
-        if (--remainingRenewalCount > 0) {
-            environment.schedule(RENEWAL_INTERVAL, this::renewAdvice);
-        }
+        return isAdmitted;
     }
 
     /**

@@ -1,9 +1,11 @@
 package org.signonce.client.dispatch;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.signonce.client.gateway.GatewayClient;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 
 /**
@@ -12,11 +14,18 @@ import org.signonce.runtime.Environment;
  * any gateway advises all taps.
  */
 public final class TapThrottle implements GatewayClient.AdviceFollower {
+    /** The age at which advice is renewed, times its percentage. The renewals of all terminals then stay in proportion to the capacity. */
+    private static final long RENEWAL_PERCENT_MILLIS = 10_000;
+
+    private static final long MIN_RENEWAL_MILLIS = 500;
+    private static final long MAX_RENEWAL_MILLIS = 1_400;
 
     private final Environment environment;
     private int admitPercent = AdvisedOutcomes.ADMIT_ALL;
     private long adviceExpiryMillis = Long.MIN_VALUE;
-
+    private long throttleStartMillis;
+    private long renewalMillis;
+    private @Nullable Cancellable renewalTimer;
     private long overloadedUntilMillis = Long.MIN_VALUE;
 
     public TapThrottle(Environment environment) {
@@ -35,11 +44,15 @@ public final class TapThrottle implements GatewayClient.AdviceFollower {
         return environment.getMonotonicMillis() < overloadedUntilMillis;
     }
 
-    /** Returns whether taps are being refused on advice that is older than {@code age}. */
-    boolean isAdviceOlderThan(Duration age) {
-        return getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL
-                && environment.getMonotonicMillis()
-                        > adviceExpiryMillis - AdvisedOutcomes.VALIDITY_MILLIS + age.toMillis();
+    /**
+     * Runs {@code renewal} once the present advice is due for one, unless newer advice arrives first. A terminal that refuses its taps gets no
+     * replies, and would otherwise learn late that the overload has ended.
+     */
+    void scheduleRenewal(Runnable renewal) {
+        if (renewalTimer == null) {
+            long delayMillis = Math.max(0, renewalMillis - environment.getMonotonicMillis());
+            renewalTimer = environment.schedule(Duration.ofMillis(delayMillis), renewal);
+        }
     }
 
     /** Notes an outcome that {@link PaymentOutcome#indicatesOverload indicates an overload}. */
@@ -57,6 +70,8 @@ public final class TapThrottle implements GatewayClient.AdviceFollower {
 
     @Override
     public void recordAdvice(int advisedPercent) {
+        long nowMillis = environment.getMonotonicMillis();
+        throttleStartMillis = getAdmitPercent() == AdvisedOutcomes.ADMIT_ALL ? nowMillis : throttleStartMillis;
         if (advisedPercent < AdvisedOutcomes.ADMIT_ALL && needsAdvice()) {
             recordOverload();
         } else if (getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL) {
@@ -64,6 +79,13 @@ public final class TapThrottle implements GatewayClient.AdviceFollower {
             overloadedUntilMillis = Long.MIN_VALUE;
         }
         admitPercent = advisedPercent;
-        adviceExpiryMillis = environment.getMonotonicMillis() + AdvisedOutcomes.VALIDITY_MILLIS;
+        // A stall ends soon, so the first renewals are prompt.
+        long ageMillis = Math.min(RENEWAL_PERCENT_MILLIS / advisedPercent, (nowMillis - throttleStartMillis) / 2);
+        renewalMillis = nowMillis + Math.clamp(ageMillis, MIN_RENEWAL_MILLIS, MAX_RENEWAL_MILLIS);
+        if (renewalTimer != null) {
+            renewalTimer.cancel();
+            renewalTimer = null;
+        }
+        adviceExpiryMillis = nowMillis + AdvisedOutcomes.VALIDITY_MILLIS;
     }
 }

@@ -8,7 +8,9 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.client.dispatch.GatewayRouter;
 import org.signonce.client.gateway.GatewayClient;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.RefusalCode;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayMethods;
 import org.signonce.protocol.api.gateway.NamedReversal;
 import org.signonce.protocol.api.gateway.ReversalRequest;
@@ -28,6 +30,8 @@ final class ReversalQueue {
     private static final int FIRST_ROUND_SIZE = 16;
     private static final Duration FIRST_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_DELAY = Duration.ofSeconds(2);
+    /** The taps of many terminals fail together, and their reversals must not all arrive while the gateways still recover. */
+    private static final long MAX_FAILURE_DELAY_MILLIS = 2_500;
     /** Spreads the reversals of an outage, which would otherwise all be waiting when the gateways resume. */
     private static final Duration MAX_OUTAGE_DELAY = Duration.ofSeconds(9);
     /** Later reversals drop their lock proofs, which are most of their memory. The gateway fetches them again. */
@@ -73,7 +77,7 @@ final class ReversalQueue {
 
     private long roundStartMillis;
 
-    /** While the network fails taps, the first reversal is sent at once and the following ones share requests. */
+    /** While the network fails taps, their reversals share requests. */
     private long nextRoundMillis = Long.MIN_VALUE;
 
     private boolean hasRoundFailed;
@@ -102,7 +106,12 @@ final class ReversalQueue {
 
     /** @param isNetworkFailure whether the tap timed out or got a retryable refusal, as many others then do */
     void add(long intentId, ReversalRequest request, boolean isNetworkFailure) {
-        nextRoundMillis = isNetworkFailure ? nextRoundMillis : Long.MIN_VALUE;
+        if (!isNetworkFailure) {
+            nextRoundMillis = Long.MIN_VALUE;
+        } else if (!isRoundPending) {
+            long delayMillis = environment.getRandom().nextLong(MAX_FAILURE_DELAY_MILLIS);
+            nextRoundMillis = Math.max(nextRoundMillis, environment.getMonotonicMillis() + delayMillis);
+        }
         ReversalRequest queued = queue.size() < MAX_QUEUED_WITH_PROOFS
                 ? request
                 : new ReversalRequest(request.credential(), request.signedSpend(), List.of());
@@ -149,9 +158,16 @@ final class ReversalQueue {
         receiptCount = 0;
         submittedCount = 0;
         roundStartMillis = environment.getMonotonicMillis();
-        Endpoint gateway = submittingGateway != null
-                ? submittingGateway
-                : selectGateway(batch.getFirst().request().signedSpend().spend().partitionKey());
+        // Taps that fail together are mostly of one overloaded lane, so the terminals spread such rounds over all
+        // lanes.
+        ReversalRequest first = batch.getFirst().request();
+        Spend spend = first.signedSpend().spend();
+        long partitionKey = batch.size() == 1
+                ? spend.partitionKey()
+                : PartitionKey.of(
+                        spend.committeeId(),
+                        PartitionKey.getKeyHash(first.credential().token().word0()));
+        Endpoint gateway = submittingGateway != null ? submittingGateway : selectGateway(partitionKey);
         nextRoundMillis =
                 roundStartMillis + environment.getRandom().nextLong(roundIntervalMillis / 2, roundIntervalMillis);
         hasRoundFailed = false;
@@ -216,7 +232,8 @@ final class ReversalQueue {
                 GatewayMethods.MAX_BATCH_SIZE);
         if (receiptCount > 0) {
             backoff.reset();
-        } else {
+        } else if (hasRoundFailed || failedGateways.size() == 1) {
+            // Once a second gateway has refused for overload, a prompt repetition would only add to that.
             nextRoundMillis = Long.MIN_VALUE;
         }
         if (queue.isEmpty()) {

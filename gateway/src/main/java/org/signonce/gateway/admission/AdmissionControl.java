@@ -27,6 +27,7 @@ public final class AdmissionControl {
     private final ClientLimiter suspectPayments = new ClientLimiter();
     private final ClientLimiter otherPayments = new ClientLimiter();
     private final EventLoopLoad eventLoop;
+    private final ReversalWindow reversalWindow = new ReversalWindow();
     private long arrivalCount;
 
     public AdmissionControl(Environment environment, GatewayConfig config) {
@@ -55,14 +56,15 @@ public final class AdmissionControl {
         arrivalCount++;
         long waitMillis = nowMillis - permit.arrivalMillis;
         eventLoop.recordWait(nowMillis, Math.min(waitMillis, config.deadlineMillis()));
+        reversalWindow.recordLoad(nowMillis, eventLoop.isSaturated(nowMillis));
         permit.isSuspect = suspects.contains(permit);
         boolean isAdmitted = !isBacklog(permit.request, waitMillis)
                 && (permit.isSuspect
                         ? suspectPayments.tryAcquire(permit, MAX_SUSPECT_PAYMENTS)
                         : otherPayments.tryAcquire(permit, config.maxPaymentsInFlight()));
-        // Without advice, older requests are the backlog of a pause, which says nothing about the present demand.
+        // The backlog of a pause says nothing about the present demand.
         permit.countsAsDemand = permit.request.credential() != null
-                && (waitMillis < config.deadlineMillis() || getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL)
+                && (waitMillis < config.deadlineMillis() || !eventLoop.precedesResumption(permit.arrivalMillis))
                 && permit.request.timeoutMillis() >= MIN_DEMAND_TIMEOUT_SHARE * config.deadlineMillis();
         if (permit.countsAsDemand) {
             CommitteeLoad load = getLoad(permit);
@@ -70,7 +72,7 @@ public final class AdmissionControl {
                     nowMillis,
                     permit.getTerminalFingerprint(),
                     permit.followedPercent,
-                    load.getQueueingDelayMillis(nowMillis));
+                    load.getAdviceDelayMillis(nowMillis));
         }
         if (!isAdmitted) {
             recordOutcome(permit, PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED));
@@ -99,6 +101,17 @@ public final class AdmissionControl {
         (permit.isSuspect ? suspectPayments : otherPayments).free(permit);
         getLoad(permit).finishPayment(permit, nowMillis);
         suspects.recordOutcome(permit, outcome);
+    }
+
+    /** Returns whether payments wait for this process, so that handshakes and reversals should yield to them. */
+    public boolean isSaturated() {
+        return eventLoop.isSaturated(environment.getMonotonicMillis());
+    }
+
+    /** Returns the size of the {@link ReversalWindow}. It admits at least {@code minRatio} reversals for each accepted payment. */
+    public int computeReversalLimit(int openCount, double minRatio) {
+        return reversalWindow.computeSize(
+                environment.getMonotonicMillis(), isSaturated(), openCount, minRatio * getAcceptedPerSecond());
     }
 
     /** Returns whether payments are short of capacity. */

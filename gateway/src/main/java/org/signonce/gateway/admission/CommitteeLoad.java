@@ -33,6 +33,9 @@ public final class CommitteeLoad {
     /** A request's wait for this process repeats at each of a payment's later steps. */
     private static final int EVENT_LOOP_STEPS = 8;
 
+    /** Of those, the request's and the reply's are not part of a payment's measured latency. */
+    private static final int SOCKET_STEPS = 2;
+
     /** A batch that has run for this many deadlines waits for a lost message, and no longer counts as running. */
     private static final int ABANDONED_DEADLINES = 2;
 
@@ -56,6 +59,9 @@ public final class CommitteeLoad {
 
     /** The longest interval, as a share of the taps' timeout. */
     private static final double MAX_INTERVAL_SHARE = 0.2;
+
+    /** A queue delays every round. One that exceeds the floor by at most this share of the taps' timeout shows that the others wait for slow operators instead. */
+    private static final double PROMPT_EXCESS_SHARE = 0.13;
 
     private static final double TIMEOUT_GAIN = 0.05;
 
@@ -95,6 +101,7 @@ public final class CommitteeLoad {
     private long modelExpiryMillis = Long.MIN_VALUE;
     private long limitingUntilMillis = Long.MIN_VALUE;
     private long dominatedUntilMillis = Long.MIN_VALUE;
+    private long promptUntilMillis = Long.MIN_VALUE;
     private long tapsUntilMillis = Long.MIN_VALUE;
 
     CommitteeLoad(GatewayConfig config, EventLoopLoad eventLoop, long nowMillis) {
@@ -111,12 +118,10 @@ public final class CommitteeLoad {
     public <T> Selection<T> selectPayments(List<T> waiting, Function<T, Permit> getPermit, long nowMillis) {
         // Without a queue, the throughput is the demand and not the capacity, so the prediction would be too high.
         removeEndedBatches(nowMillis);
-        long oldestAgeMillis = computeOldestAgeMillis(nowMillis);
-        double excessAgeMillis = (double) oldestAgeMillis
-                - (double) Math.min(voteModel.getMinLatencyMillis(), config.deadlineMillis() / 3);
-        boolean hasQueue = isLimiting(nowMillis)
-                || eventLoop.isSaturated(nowMillis)
-                || excessAgeMillis > MAX_QUEUEING_SHARE * config.deadlineMillis();
+        long excessAgeMillis = computeOldestAgeMillis(nowMillis) - getVoteFloorMillis();
+        boolean hasQueue = eventLoop.isSaturated(nowMillis)
+                || (nowMillis >= promptUntilMillis
+                        && (isLimiting(nowMillis) || excessAgeMillis > MAX_QUEUEING_SHARE * config.deadlineMillis()));
         double minLatencyMillis = computeMinLatencyMillis(nowMillis);
         double minWaitingMillis =
                 Math.max(selectModel(nowMillis).getMeanLatencyMillis(), 2 * MAX_INTERVAL_SHARE * meanTimeoutMillis);
@@ -193,12 +198,37 @@ public final class CommitteeLoad {
 
     /** Returns the part of a payment's latency that fewer payments would remove. */
     double getQueueingDelayMillis(long nowMillis) {
-        double voteDelayMillis = nowMillis < modelExpiryMillis
-                ? Math.max(0, voteModel.getStandingLatencyMillis(nowMillis) - voteModel.getMinLatencyMillis())
-                : 0;
         // The advice keeps the event loop just below saturation.
         boolean isLoopBusy = eventLoop.isBusy(nowMillis) || advisor.getAdmitPercent() < AdvisedOutcomes.ADMIT_ALL;
-        return voteDelayMillis + (isLoopBusy ? EVENT_LOOP_STEPS * eventLoop.getExcessWaitMillis(nowMillis) : 0);
+        return getVoteDelayMillis(nowMillis)
+                + (isLoopBusy ? EVENT_LOOP_STEPS * eventLoop.getExcessWaitMillis(nowMillis) : 0);
+    }
+
+    /**
+     * Returns the delay by which the advice steers. A wait in the sockets does not repeat at a payment's later steps, so while terminals are
+     * advised, the latency that payments really have bounds the {@linkplain #getQueueingDelayMillis estimate}.
+     */
+    double getAdviceDelayMillis(long nowMillis) {
+        double delayMillis = getQueueingDelayMillis(nowMillis);
+        if (advisor.getAdmitPercent() == AdvisedOutcomes.ADMIT_ALL
+                || paymentModel.getMinLatencyMillis() == Long.MAX_VALUE) {
+            return delayMillis;
+        }
+        // A mean is about twice a standing delay.
+        double measuredMillis = Math.max(
+                (paymentModel.getMeanLatencyMillis() - paymentModel.getMinLatencyMillis()) / 2,
+                getVoteDelayMillis(nowMillis));
+        return Math.min(delayMillis, measuredMillis + SOCKET_STEPS * eventLoop.getExcessWaitMillis(nowMillis));
+    }
+
+    private long getVoteFloorMillis() {
+        return Math.min(voteModel.getMinLatencyMillis(), config.deadlineMillis() / 3);
+    }
+
+    private double getVoteDelayMillis(long nowMillis) {
+        return nowMillis < modelExpiryMillis
+                ? Math.max(0, voteModel.getStandingLatencyMillis(nowMillis) - voteModel.getMinLatencyMillis())
+                : 0;
     }
 
     /** Returns the part of the vote rounds' mean latency that exceeds the lowest one. Bursts of other work raise it without a standing queue. */
@@ -211,6 +241,12 @@ public final class CommitteeLoad {
         if (batch != null && !permit.isCertified) {
             permit.isCertified = true;
             recordLatency(voteModel, batch, batch.votingCountAtStart, nowMillis);
+            if (advisor.getAdmitPercent() == AdvisedOutcomes.ADMIT_ALL && !eventLoop.isSaturated(nowMillis)) {
+                voteModel.raiseFloor(nowMillis, (long) (meanTimeoutMillis / 3));
+            }
+            if (nowMillis - batch.startMillis <= getVoteFloorMillis() + PROMPT_EXCESS_SHARE * meanTimeoutMillis) {
+                promptUntilMillis = nowMillis + (long) (meanTimeoutMillis / 3);
+            }
             stopVoting(permit, batch);
             storingCount++;
         }

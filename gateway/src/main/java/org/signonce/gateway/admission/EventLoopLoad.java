@@ -30,11 +30,15 @@ final class EventLoopLoad {
 
     private static final double MAX_GAIN = 0.25;
 
+    /** A request that follows this time without one may be the first after a pause of the process. */
+    private static final long MIN_PAUSE_MILLIS = 300;
+
     private final LatencyFloor floor = new LatencyFloor();
     private double recentWaitMillis;
     private double sustainedWaitMillis;
     private double promptShare = 1;
     private long lastRequestMillis;
+    private long resumptionMillis = Long.MIN_VALUE;
     private long busyUntilMillis = Long.MIN_VALUE;
 
     EventLoopLoad(long nowMillis) {
@@ -42,6 +46,7 @@ final class EventLoopLoad {
     }
 
     void recordWait(long nowMillis, long waitMillis) {
+        resumptionMillis = nowMillis - lastRequestMillis >= MIN_PAUSE_MILLIS ? nowMillis : resumptionMillis;
         floor.recordLatency(nowMillis, waitMillis);
         recentWaitMillis += WAIT_GAIN * (waitMillis - recentWaitMillis);
         // Samples are weighted by time, so the backlog of a stall counts once however long it is.
@@ -52,6 +57,11 @@ final class EventLoopLoad {
         if (promptShare < BUSY_PROMPT_SHARE) {
             busyUntilMillis = nowMillis + BUSY_MEMORY_MILLIS;
         }
+    }
+
+    /** Returns whether a request arrived before the end of the last pause. The wait of a later one is that of an overload. */
+    boolean precedesResumption(long arrivalMillis) {
+        return arrivalMillis < resumptionMillis;
     }
 
     /** Returns whether CPU time has recently been short, so that larger batches and less other work would help. */

@@ -11,6 +11,8 @@ final class LatencyModel {
     /** A delay that no sample has avoided for one to two of these periods is a standing queue. */
     private static final long STANDING_PERIOD_MILLIS = 100;
 
+    private static final long LASTING_PERIOD_MILLIS = 700;
+
     /** Keeps a few payments at a low rate from deciding the means. */
     private static final double MAX_GAIN = 0.25;
 
@@ -22,6 +24,7 @@ final class LatencyModel {
 
     private final LatencyFloor floor = new LatencyFloor();
     private final RecentMinimum standingLatency = new RecentMinimum(STANDING_PERIOD_MILLIS);
+    private final RecentMinimum lastingLatency = new RecentMinimum(LASTING_PERIOD_MILLIS);
     private double meanLatencyMillis;
     private double meanRunningCount;
     private double paymentsPerMillisecond;
@@ -34,6 +37,7 @@ final class LatencyModel {
     void recordPayment(long nowMillis, long latencyMillis, int runningCount, double lateLatencyMillis) {
         floor.recordLatency(nowMillis, latencyMillis);
         standingLatency.recordSample(nowMillis, latencyMillis);
+        lastingLatency.recordSample(nowMillis, latencyMillis);
         double gain = meanRunningCount == 0 ? 1 : Math.min(MAX_GAIN, 2.0 / runningCount);
         meanLatencyMillis += gain * (latencyMillis - meanLatencyMillis);
         meanRunningCount += gain * (runningCount - meanRunningCount);
@@ -45,6 +49,17 @@ final class LatencyModel {
                 latencyMillis <= PROMPT_LATENCY_MILLIS ? runningCount / PROMPT_LATENCY_MILLIS : 0);
         paymentsPerMillisecond = Math.max(sample, retainedShare * paymentsPerMillisecond);
         lastSampleMillis = nowMillis;
+    }
+
+    /**
+     * Makes the lowest latency of the last second the floor, unless it exceeds {@code maxMillis}. A queue that nothing limits grows or
+     * drains, so a latency that stays is that of a longer distance, as after the loss of a site.
+     */
+    void raiseFloor(long nowMillis, long maxMillis) {
+        long latencyMillis = lastingLatency.getMillis(nowMillis, Long.MAX_VALUE);
+        if (latencyMillis > floor.getMillis() && latencyMillis <= maxMillis) {
+            floor.resetLatency(nowMillis, latencyMillis);
+        }
     }
 
     double getMeanLatencyMillis() {

@@ -16,6 +16,11 @@ import org.signonce.protocol.api.gateway.PaymentOutcome;
 final class LoadAdvisor {
     private static final long PERIOD_MILLIS = 100;
     private static final double GAIN = 0.4;
+
+    /** A period's demand below this share of the mean is no noise but the end of an overload, and has {@link #DROP_GAIN}. */
+    private static final double DROP_SHARE = 0.7;
+
+    private static final double DROP_GAIN = 0.8;
     private static final double USUAL_DEMAND_GAIN = 0.15;
     private static final double CAPACITY_DECAY_GAIN = 0.03;
 
@@ -41,10 +46,15 @@ final class LoadAdvisor {
     private static final double SURGE_FACTOR = 3;
 
     /**
-     * The queue of a stall is longest at its end, so one that has new peaks in three periods, and this delay, needs advice at once. A gateway that waits for failures
-     * can fall so far behind that no terminal still waits for its replies.
+     * This delay for {@link #SURGE_PERIODS} in a row needs advice at once. A gateway that waits for failures can fall so far behind that no
+     * terminal still waits for its replies.
      */
     private static final double SURGE_DELAY_MILLIS = 250;
+
+    private static final int SURGE_PERIODS = 2;
+
+    /** The backlog of a stall drains in fewer periods than this. */
+    private static final int STALL_SURGE_PERIODS = 6;
 
     /** From this queueing delay the throughput is the capacity. The advice steers towards it, and so fails no payment. */
     private static final double TARGET_DELAY_MILLIS = 50;
@@ -68,6 +78,15 @@ final class LoadAdvisor {
 
     /** In the nth period without a queue, the capacity grows by up to n times this share, which probes for a higher one. */
     private static final double PROBE_STEP = 0.02;
+
+    /**
+     * Without a surge or any delay, the advice exceeds the capacity by up to this multiple of it. The excess demand is then mostly the retries of refused
+     * shoppers, which last as long as the advice does.
+     */
+    private static final double MAX_LEAD_RATIO = 1.5;
+
+    /** The lead grows by this much in each period, because a single one may understate the demand. */
+    private static final double LEAD_STEP = 0.4;
 
     /** The capacity grows only while the throughput has reached this share of it, so the probe waits for the terminals. */
     private static final double MIN_PROBING_SHARE = 0.8;
@@ -111,9 +130,7 @@ final class LoadAdvisor {
     private double capacity;
     private double saturatedThroughput;
 
-    private double peakDelayMillis;
-    private long peakExpiryMillis = Long.MIN_VALUE;
-    private int growingPeriodCount;
+    private int surgePeriodCount;
     private long lastStallMillis;
     private long adviceStartMillis;
     private long saturatedUntilMillis = Long.MIN_VALUE;
@@ -123,6 +140,7 @@ final class LoadAdvisor {
     private int minSharePeriodCount;
     private int excessPeriodCount;
     private double baseDelayMillis;
+    private double leadRatio;
     private int unsaturatedPeriodCount;
     private double share = 1;
 
@@ -185,7 +203,8 @@ final class LoadAdvisor {
             if (failingPeriodCount == 0 && scale * acceptedCount < STALL_SHARE * usualDemand) {
                 lastStallMillis = nowMillis;
             }
-            demand += GAIN * (periodDemand - demand);
+            boolean hasDemandDropped = share < 1 && periodDemand < DROP_SHARE * demand;
+            demand += (hasDemandDropped ? DROP_GAIN : GAIN) * (periodDemand - demand);
             throughput += GAIN * (scale * acceptedCount - throughput);
             updateShare(nowMillis, queueingDelayMillis);
         } else {
@@ -218,15 +237,10 @@ final class LoadAdvisor {
         // An overload has single periods without failures.
         failingPeriodCount = Math.clamp(failingPeriodCount + (isFailing ? 1 : -1), 0, STALL_ONSET_PERIODS);
         boolean followsStall = nowMillis - lastStallMillis < 2 * STALL_ONSET_PERIODS * PERIOD_MILLIS;
-        growingPeriodCount =
-                queueingDelayMillis > Math.max(peakDelayMillis, TARGET_DELAY_MILLIS) ? growingPeriodCount + 1 : 0;
-        if (queueingDelayMillis > peakDelayMillis || nowMillis >= peakExpiryMillis) {
-            peakDelayMillis = queueingDelayMillis;
-            peakExpiryMillis = nowMillis + STALL_ONSET_PERIODS * PERIOD_MILLIS;
-        }
         boolean lacksCapacity = demand > SURGE_FACTOR * usualDemand
                 || failingPeriodCount >= (followsStall ? STALL_ONSET_PERIODS : ONSET_PERIODS);
-        boolean isQueueSurging = growingPeriodCount > 2 && queueingDelayMillis > SURGE_DELAY_MILLIS;
+        surgePeriodCount = queueingDelayMillis > SURGE_DELAY_MILLIS ? surgePeriodCount + 1 : 0;
+        boolean isQueueSurging = surgePeriodCount >= (followsStall ? STALL_SURGE_PERIODS : SURGE_PERIODS);
         if (share == 1 && !(isFailing && lacksCapacity) && !isQueueSurging) {
             if (failingPeriodCount == 0 && throughput > demand / 2) {
                 usualDemand += USUAL_DEMAND_GAIN * (throughput - usualDemand);
@@ -256,6 +270,8 @@ final class LoadAdvisor {
         double targetDelayMillis = isRecovering ? RECOVERY_TARGET_DELAY_MILLIS : TARGET_DELAY_MILLIS;
         double excessDelayMillis = queueingDelayMillis - baseDelayMillis - targetDelayMillis;
         excessPeriodCount = !isFailing && excessDelayMillis > 0 ? excessPeriodCount + 1 : 0;
+        boolean isCalm = !isFailing && excessDelayMillis <= 0 && demand <= SURGE_FACTOR * usualDemand;
+        leadRatio = isCalm ? Math.min(MAX_LEAD_RATIO, leadRatio + LEAD_STEP) : 0;
         double targetCount;
         if (isFailing || excessDelayMillis > 0) {
             followThroughput();
@@ -278,7 +294,7 @@ final class LoadAdvisor {
                 capacity = Math.max(
                         throughput, capacity * (1 + PROBE_STEP * unsaturatedPeriodCount * headroom * headroom));
             }
-            targetCount = capacity;
+            targetCount = capacity * (1 + leadRatio * headroom * headroom);
         }
         share = Math.clamp((targetCount + PRIOR_COUNT) / (demand + PRIOR_COUNT), MIN_SHARE, 1);
     }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Environment environment;
     private final HttpServer server;
     private final Channel channel;
+    private final Executor requestExecutor;
     private final long id;
     private final ArrayDeque<Input> pipelined = new ArrayDeque<>();
     private final AtomicInteger pendingMessageCount = new AtomicInteger();
@@ -97,6 +99,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.environment = environment;
         this.server = server;
         this.channel = channel;
+        this.requestExecutor = server.createRequestExecutor(channel);
         this.id = id;
         setTimeout(READ_TIMEOUT_MILLIS);
     }
@@ -107,7 +110,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 (HttpObject) message, message instanceof LastHttpContent ? NettyChannels.readArrivalNanos(channel) : 0);
         pendingMessageCount.incrementAndGet();
         updateAutoRead();
-        environment.execute(() -> {
+        requestExecutor.execute(() -> {
             pipelined.add(input);
             handlePipelined();
         });
@@ -115,7 +118,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        environment.execute(() -> {
+        requestExecutor.execute(() -> {
             state = State.REJECTED;
             handlePipelined();
             freeRequest();

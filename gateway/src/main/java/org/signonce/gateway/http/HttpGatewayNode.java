@@ -30,6 +30,8 @@ public final class HttpGatewayNode implements Node {
     /** Covers the restart of a ledger node. */
     private static final Duration REPORT_RETRY_TIMEOUT = Duration.ofSeconds(90);
 
+    private static final Duration SATURATION_POLL_INTERVAL = Duration.ofMillis(50);
+
     private static final int MAX_QUERIES = 32;
     private static final int MAX_QUERIES_PER_MERCHANT = 4;
 
@@ -64,6 +66,7 @@ public final class HttpGatewayNode implements Node {
         LedgerClient ledger = gateway.createLedgerClient(environment, LEDGER_RETRY_TIMEOUT);
         acquirer = new AcquirerServices(environment, gateway, ledger, revocationListener);
         acquirer.start();
+        paceHandshakes();
         if (address == null) {
             return;
         }
@@ -107,6 +110,13 @@ public final class HttpGatewayNode implements Node {
     @Override
     public void stop(Runnable onStopped) {
         gateway.stop(onStopped);
+    }
+
+    private void paceHandshakes() {
+        if (gateway.isSaturated()) {
+            environment.getInboundConnections().recordSaturation();
+        }
+        environment.schedule(SATURATION_POLL_INTERVAL, this::paceHandshakes);
     }
 
     private Router createRouter(LedgerClient ledger, AcquirerServices acquirer) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,6 @@ import org.signonce.protocol.api.gateway.GatewayCredential;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.codec.DecodeException;
 import org.signonce.runtime.metrics.Counter;
-import org.signonce.runtime.production.NettyChannels;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.production.ServerTlsContext;
 
@@ -57,13 +57,13 @@ final class HttpServer {
                 .getMetrics()
                 .registerGauge("signonce_gateway_http_connections", "Open HTTP connections.", connections::size);
         closeExpiredConnections();
-        return environment.getInboundConnections().bindServer(address, channel -> {
-            if (NettyChannels.isClosedByPeer(channel)) {
-                var _ = channel.close();
-            } else {
-                acceptConnection(channel, tlsContext.getContext(), walletRelay);
-            }
-        });
+        return environment
+                .getInboundConnections()
+                .bindServer(address, channel -> acceptConnection(channel, tlsContext.getContext(), walletRelay));
+    }
+
+    Executor createRequestExecutor(Channel channel) {
+        return environment.createRequestExecutor(channel);
     }
 
     Router getRouter() {

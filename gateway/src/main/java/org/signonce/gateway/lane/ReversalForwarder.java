@@ -89,7 +89,8 @@ public final class ReversalForwarder {
         boolean isForwarded = !router.isOwnKey(spend.partitionKey())
                 && forwardCount < MAX_FORWARDS
                 // The reversals of an overloaded lane's failed taps would keep it overloaded.
-                && (router.hasReadyMember(spend.partitionKey(), List.of()) || admission.isCongested())
+                && !admission.isSaturated()
+                && router.hasReadyMember(spend.partitionKey(), List.of())
                 && authorizer.checkPayeeWithoutLease(reversal.request().credential(), spend)
                         instanceof Validation.Valid;
         return isForwarded ? router.selectMember(spend.partitionKey(), List.of()) : null;
@@ -136,6 +137,7 @@ public final class ReversalForwarder {
             indexes.forEach(forwardedIndexes::set);
             indexes.forEach(sentIndexes::set);
             List<NamedReversal> forwarded = indexes.stream().map(reversals::get).toList();
+            long startMillis = environment.getMonotonicMillis();
             batcher.forwardReversals(member, forwarded, answers -> {
                 forwardCount -= indexes.size();
                 indexes.forEach(forwardedIndexes::clear);
@@ -143,6 +145,11 @@ public final class ReversalForwarder {
                     if (answers.stream()
                             .anyMatch(answer -> answer.isReversed() || answer.refusal() == RefusalCode.OVERLOADED)) {
                         workingUntilMillisByMember.put(member, environment.getMonotonicMillis() + WORKING_MILLIS);
+                    }
+                    // A later refusal is that of a slow ledger, which already has the reversal.
+                    if (environment.getMonotonicMillis() - startMillis < HEDGE_DELAY.toMillis()
+                            && answers.stream().anyMatch(answer -> answer.refusal() == RefusalCode.OVERLOADED)) {
+                        router.recordOverload(member);
                     }
                     recordOutcomes(indexes, answers);
                 } else {

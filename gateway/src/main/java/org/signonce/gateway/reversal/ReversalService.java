@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.client.receiver.Receiver;
+import org.signonce.gateway.admission.AdmissionControl;
 import org.signonce.gateway.admission.FairShareLimiter;
 import org.signonce.gateway.admission.ReturnBudget;
 import org.signonce.gateway.payment.Authorizer;
@@ -33,6 +34,20 @@ import org.signonce.runtime.Environment;
  * after {@link ReversalLimits#REQUEST_TIMEOUT}.
  */
 public final class ReversalService {
+    /** A request that finds the window full waits this long, because its terminal would soon repeat a refused one. */
+    private static final Duration DEFERRAL = Duration.ofMillis(700);
+
+    /** The window counts as full from this share, because one merchant can use little more. */
+    private static final double MAX_PROMPT_SHARE = 0.875;
+
+    /** The reversals that a saturated gateway admits for each accepted payment. */
+    private static final double RESERVED_RATIO = 0.25;
+
+    private static final double OVERDUE_RATIO = 3;
+
+    /** The window does not apply to this many reversals of a request, because their repetition would cost more than they do. */
+    private static final int MIN_ADMITTED_COUNT = 2;
+
     private final Environment environment;
     private final Dependencies dependencies;
     private final ReversalTable table;
@@ -55,6 +70,7 @@ public final class ReversalService {
             LedgerClient ledger,
             LedgerUpgradeMonitor ledgerUpgrade,
             Receiver receiver,
+            AdmissionControl admission,
             ReturnBudget budget,
             RecentReversals recentReversals,
             MerchantRegistry merchants,
@@ -89,6 +105,19 @@ public final class ReversalService {
      * finality and too few guarantors answer in time, the outcome is {@code REVERSAL_NOT_FINAL}, and the money returns all the same.
      */
     public void reverseTaps(List<NamedReversal> reversals, Consumer<List<SettlementOutcome>> callback) {
+        if (openRequests.getTotalCount() < MAX_PROMPT_SHARE * computeWindowSize()) {
+            admitReversals(reversals, callback);
+        } else {
+            environment.schedule(DEFERRAL, () -> admitReversals(reversals, callback));
+        }
+    }
+
+    private int computeWindowSize() {
+        return dependencies.admission.computeReversalLimit(
+                openRequests.getTotalCount(), dependencies.budget.isOverdue() ? OVERDUE_RATIO : RESERVED_RATIO);
+    }
+
+    private void admitReversals(List<NamedReversal> reversals, Consumer<List<SettlementOutcome>> callback) {
         Call call = new Call(reversals.size(), callback);
         for (int index = 0; index < reversals.size(); index++) {
             NamedReversal named = reversals.get(index);
@@ -141,6 +170,7 @@ public final class ReversalService {
         private final SettlementOutcome[] outcomes;
         private final Consumer<List<SettlementOutcome>> callback;
         private final List<Request> admitted = new ArrayList<>();
+        private final int windowSize = computeWindowSize();
         private Cancellable timer = Cancellable.NONE;
         private int unansweredCount;
 
@@ -159,7 +189,9 @@ public final class ReversalService {
             Reversal.Key key = new Reversal.Key(spend.signedSpend(), goal);
             Reversal reversal = table.findReversal(key);
             boolean isSubmitted = reversal == null && goal != Reversal.Goal.COMPLETION;
-            if ((isSubmitted && !submitter.tryAdmit(spend, nowMillis)) || !openRequests.tryAcquire(client, limit)) {
+            if ((isSubmitted && !submitter.tryAdmit(spend, nowMillis))
+                    || !openRequests.tryAcquire(
+                            client, index < MIN_ADMITTED_COUNT ? limit : Math.min(limit, windowSize))) {
                 if (goal != Reversal.Goal.COMPLETION) {
                     dependencies.budget.recordRefusedReversal();
                 }

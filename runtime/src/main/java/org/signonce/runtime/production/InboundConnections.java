@@ -11,16 +11,19 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Accepts the connections of all servers of one process, and keeps their number below the file descriptor limit, so that
  * disk operations and outgoing calls always get a descriptor. At the limit, a new connection replaces the oldest
  * unidentified one if those hold a quarter of the limit, and else the one that {@link EvictionOrder} chooses. Thread-safe.
+ *
+ * <p>A handshake costs as much as dozens of requests, and a client whose request times out opens another connection. So each server starts
+ * only {@link #MAX_STARTING_CONNECTIONS} at a time, and the others wait in the kernel, behind the requests of the established ones.
  */
 public final class InboundConnections {
     /** The descriptors left for files and outgoing connections: this many, or half of the limit if that is less. */
@@ -33,13 +36,24 @@ public final class InboundConnections {
     /** An evicted connection keeps its descriptor until its thread closes it. */
     private static final int MAX_CLOSING_CONNECTIONS = 32;
 
+    private static final int MAX_STARTING_CONNECTIONS = 8;
+
+    /** A connection counts as starting for this long on its thread's timer, which is late while the thread is behind. */
+    private static final long START_MILLIS = 1;
+
+    /** Replaces that time while the process is saturated, so that a server then makes at most 32 handshakes a second. */
+    private static final long SATURATED_START_MILLIS = 250;
+
+    private static final long SATURATION_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final EventLoopGroup acceptThread;
     private final EventLoopGroup ioThreads;
     private final int maxCount;
-    private final List<Channel> serverChannels = new ArrayList<>();
+    private final Map<Channel, Integer> startingCountsByServer = new LinkedHashMap<>();
     private final EvictionOrder<Channel> evictableChannels = new EvictionOrder<>();
     private final SequencedMap<Channel, InputRecorder> unidentifiedChannels = new LinkedHashMap<>();
     private int openCount;
+    private volatile long saturatedUntilNanos = System.nanoTime();
 
     /** The accepted connections that have not reached their thread yet. */
     private int untrackedCount;
@@ -71,12 +85,13 @@ public final class InboundConnections {
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void handlerAdded(ChannelHandlerContext context) {
-                        addServerChannel(context.channel());
+                        addStartingCount(context.channel(), 0);
                     }
 
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object accepted) {
                         if (tryReserveDescriptor()) {
+                            addStartingCount(context.channel(), 1);
                             context.fireChannelRead(accepted);
                         } else {
                             // A channel that has no event loop yet cannot be closed in any other way.
@@ -88,8 +103,7 @@ public final class InboundConnections {
                     @Override
                     protected void initChannel(Channel channel) {
                         trackChannel(channel);
-                        NettyChannels.enableKeepAlive(channel);
-                        acceptor.accept(channel);
+                        startChannel(channel, acceptor);
                     }
                 })
                 .bind(address);
@@ -104,17 +118,39 @@ public final class InboundConnections {
         }
     }
 
-    private synchronized void addServerChannel(Channel channel) {
-        serverChannels.add(channel);
+    /** Notes that requests wait for this process, so that new connections yield to them for a short time. */
+    public void recordSaturation() {
+        saturatedUntilNanos = System.nanoTime() + SATURATION_MEMORY_NANOS;
+    }
+
+    /** A client that has timed out in the kernel's queue gets no handshake. */
+    private void startChannel(Channel channel, Consumer<Channel> acceptor) {
+        Runnable finishStart = () -> addStartingCount(channel.parent(), -1);
+        if (NettyChannels.isClosedByPeer(channel)) {
+            finishStart.run();
+            var _ = channel.close();
+            return;
+        }
+        long startMillis = saturatedUntilNanos - System.nanoTime() > 0 ? SATURATED_START_MILLIS : START_MILLIS;
+        var _ = channel.eventLoop().schedule(finishStart, startMillis, TimeUnit.MILLISECONDS);
+        NettyChannels.enableKeepAlive(channel);
+        acceptor.accept(channel);
+    }
+
+    private synchronized void addStartingCount(Channel server, int delta) {
+        startingCountsByServer.merge(server, delta, Integer::sum);
+        updateAccepting();
     }
 
     /** Leaves new connections in the kernel's queue while the I/O threads have yet to make room for them. */
     private void updateAccepting() {
         boolean isWaiting = openCount >= maxCount + MAX_CLOSING_CONNECTIONS
                 || (openCount >= maxCount && untrackedCount > 0 && !canEvict());
-        serverChannels.stream()
-                .filter(Channel::isOpen)
-                .forEach(channel -> channel.config().setAutoRead(!isWaiting));
+        startingCountsByServer.forEach((server, startingCount) -> {
+            if (server.isOpen()) {
+                server.config().setAutoRead(!isWaiting && startingCount < MAX_STARTING_CONNECTIONS);
+            }
+        });
     }
 
     private boolean canEvict() {

@@ -1,5 +1,6 @@
 package org.signonce.runtime.production;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
@@ -33,6 +35,7 @@ import org.signonce.runtime.config.ConfigException;
 import org.signonce.runtime.directory.NetworkDirectory;
 import org.signonce.runtime.disk.DiskStorage;
 import org.signonce.runtime.metrics.Metrics;
+import org.signonce.runtime.rpc.Caller;
 import org.signonce.runtime.rpc.Network;
 import org.signonce.runtime.storage.Storage;
 import org.signonce.runtime.storage.UnusableDataException;
@@ -222,6 +225,12 @@ public final class ProductionEnvironment implements Environment, AutoCloseable {
     @Override
     public void execute(Runnable task) {
         eventLoop.execute(task);
+    }
+
+    /** Returns an executor for the input of an anonymous client, which waits with other clients' requests and not with the work in progress. */
+    public Executor createRequestExecutor(Channel channel) {
+        var caller = new Caller(null, null, 0, NettyChannels.getAddressPrefix(channel));
+        return task -> eventLoop.executeRequest(caller, task);
     }
 
     @Override
