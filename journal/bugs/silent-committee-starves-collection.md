@@ -11,6 +11,9 @@ leaves the window, which covers taps whose own votes are split. Terminals shrink
 
 **Tried and failed.** A queue that refused at once after a timeout, and submitted one random tap as a probe. Requests were faster, but one cheater's tap that always timed out had every honest tap of that queue refused.
 
+**A second case,** from another tester (a model): the search for the cause of a conflict waited 10 s for a silent ledger partition. That equals a terminal's timeout, so the answers for all taps of the request were lost, and it stayed first in the queue.
+The gateway now answers `pending` for that tap after 4 s, and continues the search.
+
 **Cost.** A request with a silent tap still takes 2 to 5 s, so a gate sends at most 128 taps in that time, or 32 in TypeScript. In a congestion each queue keeps one tap in progress, and no longer the whole gateway.
 
 **Tests.** `DeferredCollectionTest`, `OfflineTerminalTest`.

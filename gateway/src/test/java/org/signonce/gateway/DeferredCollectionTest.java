@@ -111,6 +111,19 @@ class DeferredCollectionTest {
     }
 
     @Test
+    void conflictDuringALedgerOutageIsAnsweredWithinATerminalsTimeout() {
+        Payment payment = payer.signPayment();
+        assertThat(fixture.submitPayment(payer.signConflict(payment)).isAccepted())
+                .isTrue();
+        fixture.dropMethods("ledger.find_double_spends");
+        long startMillis = fixture.simulation.getWallMillis();
+
+        assertThat(collectTaps(List.of(signConsent(payer, payment), signConsent(payer, payer.signPayment()))))
+                .containsExactly(PENDING_CONFLICT, DeferredOutcome.COLLECTED);
+        assertThat(fixture.simulation.getWallMillis() - startMillis).isLessThan(10_000);
+    }
+
+    @Test
     void pageOfALongDenyListHasAtMostSixKilobytes() {
         List<OfflinePayment> taps = new ArrayList<>();
         while (taps.size() < 200) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.signonce.protocol.crypto.PublicKey;
 import org.signonce.protocol.deferred.DeferredOutcome;
 import org.signonce.protocol.deferred.DoubleSpendProof;
 import org.signonce.protocol.deferred.OfflinePayment;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
@@ -31,6 +33,9 @@ import org.signonce.runtime.rpc.CallResult;
  */
 final class DoubleSpendFinder {
     static final Duration DENIAL_DURATION = Duration.ofDays(30);
+
+    /** With the tap's wait and its attempt, this stays below the 10 s in which a terminal expects the answer for all taps of its request. */
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(4);
 
     private static final int MAX_OPEN_SEARCHES = 64;
     private static final int MAX_CONTESTED_OWNERS = 1_024;
@@ -78,9 +83,18 @@ final class DoubleSpendFinder {
             return;
         }
         openSearchCount++;
+        // A late search continues, and keeps its slot, so that the next attempt finds its report.
+        var isAnswered = new AtomicBoolean();
+        Cancellable timer = environment.schedule(ANSWER_TIMEOUT, () -> {
+            isAnswered.set(true);
+            callback.accept(createOutcome(false, null));
+        });
         Consumer<DeferredOutcome> finish = outcome -> {
             openSearchCount--;
-            callback.accept(outcome);
+            timer.cancel();
+            if (!isAnswered.get()) {
+                callback.accept(outcome);
+            }
         };
         environment.offload(payment::verifyConsent, hasConsent -> {
             if (hasConsent) {
