@@ -8,6 +8,7 @@
 | An operator refused intact locks | To align with the lanes, the controller merged a reopened shard with its neighbor, and the result took the higher `min_lock_height` | It only splits if the two heights differ |
 | After a failed write, the command could not be repeated | The retry record was discarded for an exit code of 2, although the manifest had the group | The operation counts as half done before the first write |
 | `certificate renew` from an older backup skipped a group, and exited with 0 | Only an operator's directory was checked against the network | The acquirer's is checked before any change, and `node recover` records a gateway |
+| `node recover` recorded exchanged addresses in every network file, and dropped the gateway's edited settings | It trusted its arguments, and used the topology's settings | The running gateways report their acquirer's addresses, which also covers a gateway that is down. The command refuses another address before any change, and copies the settings |
 
 The settings are read over RPC and not from the directory's copies of `node.json`, because gateways on other machines are edited there. The check of a renewal uses a new administrator certificate in memory, because that
 of an old backup may have expired. If no gateway answers, the renewal proceeds, since an expired certificate is its main use, and it then fails for each node that it cannot reach.

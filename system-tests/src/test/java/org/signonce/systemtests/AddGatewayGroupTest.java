@@ -138,6 +138,15 @@ class AddGatewayGroupTest {
         assertRefused(CommandResult.runCommand(Arrays.copyOf(renewal, renewal.length - 2)), "node recover");
         assertThat(networkFile).hasContent(olderNetwork);
 
+        assertRefused(
+                CommandResult.runCommand(
+                        "node",
+                        "recover",
+                        gateways.get(3).name(),
+                        gateways.get(4).toEndpoint().toAddress(),
+                        "--cluster",
+                        olderCopy),
+                "list gateway-1-0 at " + gateways.get(3).toEndpoint().toAddress());
         for (NodeSpec gateway : gateways.subList(3, 6)) {
             CommandResult.runCommand(
                             "node",
@@ -147,6 +156,9 @@ class AddGatewayGroupTest {
                             "--cluster",
                             olderCopy)
                     .requireSuccess();
+            assertThat(NodeConfig.read(Deployment.load(olderCopy).getConfigFile(gateway), Map.of())
+                            .settings())
+                    .containsEntry("extra_votes", 1);
         }
         assertThat(CommandResult.runCommand(renewal)
                         .requireSuccess()

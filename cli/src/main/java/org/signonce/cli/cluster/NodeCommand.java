@@ -10,6 +10,8 @@ import org.signonce.cli.common.TextTable;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
+import org.signonce.cluster.Role;
+import org.signonce.cluster.admin.GatewayGroupCheck;
 import org.signonce.cluster.admin.OperatorAdmin;
 import org.signonce.cluster.admin.OperatorAnnouncer;
 import org.signonce.cluster.deploy.DeploymentGenerator;
@@ -141,7 +143,9 @@ public final class NodeCommand {
                         deployment, name, Endpoint.of(Deployment.ACQUIRER_ORGANIZATION, address))
                 : NodeLayout.describeExistingNode(
                         deployment, name, Endpoint.of(options.getOperatorName(deployment), address));
-        new DeploymentGenerator(deployment, /* exposesMetrics= */ false).addNode(node);
+        Map<String, Object> settings =
+                node.role() == Role.GATEWAY ? GatewayGroupCheck.fetchSettingsOfGateway(deployment, node) : Map.of();
+        new DeploymentGenerator(deployment, /* exposesMetrics= */ false).addNode(node, settings);
         options.output.printResult(Map.of("node", node), "Recorded %s in %s".formatted(name, deployment.directory()));
     }
 }

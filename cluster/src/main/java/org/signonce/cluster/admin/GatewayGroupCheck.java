@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.signonce.cluster.Deployment;
 import org.signonce.cluster.NodeSpec;
@@ -61,6 +62,42 @@ public final class GatewayGroupCheck {
             }
         });
         return selectSharedSettings(deployment, setups);
+    }
+
+    /**
+     * Returns the settings that an existing {@code gateway} has besides those of the topology, or those that the others share if it is
+     * down. Throws unless a running gateway lists it, and all that do have its address.
+     */
+    public static Map<String, Object> fetchSettingsOfGateway(Deployment deployment, NodeSpec gateway) {
+        Map<String, GatewaySetup> setups;
+        Deployment extended = deployment.findNode(gateway.name()).isEmpty() ? deployment.withNode(gateway) : deployment;
+        try (var session = new AdminSession(extended, Deployment.ACQUIRER_ORGANIZATION, Duration.ZERO, _ -> {})) {
+            setups = callGateways(session, GatewaySetup.GET);
+        }
+        int index = extended.listNodes(Role.GATEWAY).indexOf(gateway);
+        Set<String> addresses = setups.values().stream()
+                .flatMap(setup -> setup.gatewayAddresses().stream().skip(index).limit(1))
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (addresses.isEmpty()) {
+            throw new CallFailedException(
+                    ErrorCode.UNAVAILABLE,
+                    "nothing was changed, because no running gateway lists %s; check its address, and start the gateways"
+                            .formatted(gateway.name()));
+        }
+        String address = gateway.toEndpoint().toAddress();
+        if (!addresses.equals(Set.of(address))) {
+            throw createRefusal("the running gateways list %s at %s, not at %s"
+                    .formatted(gateway.name(), String.join(" or ", addresses), address));
+        }
+        GatewaySetup own = setups.get(gateway.name());
+        if (own == null) {
+            return selectSharedSettings(deployment, setups);
+        }
+        Map<String, Object> settings = selectSharedSettings(deployment, Map.of(gateway.name(), own));
+        if (!own.settings().memberSites().isEmpty()) {
+            settings.put("member_sites", own.settings().memberSites());
+        }
+        return settings;
     }
 
     /** Throws if a running gateway has more groups than the session's cluster directory. */

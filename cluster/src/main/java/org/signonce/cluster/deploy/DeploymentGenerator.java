@@ -121,12 +121,17 @@ public final class DeploymentGenerator {
 
     /** Writes the directory of an additional node and records the node in the manifest. Safe to repeat. */
     public void addNode(NodeSpec node) throws IOException {
+        addNode(node, Map.of());
+    }
+
+    /** {@code overrides} replace settings of the topology. */
+    public void addNode(NodeSpec node, Map<String, Object> overrides) throws IOException {
         Path configFile = deployment.getConfigFile(node);
         if (!Files.exists(configFile)
                 || !NodeConfig.read(configFile, Map.of())
                         .address()
                         .equals(node.toEndpoint().toAddress())) {
-            writeNodeDirectory(node);
+            writeNodeDirectory(node, overrides);
         }
         if (deployment.findNode(node.name()).isEmpty()) {
             deployment.withNode(node).saveManifest();

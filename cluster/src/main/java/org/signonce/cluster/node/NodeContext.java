@@ -229,10 +229,15 @@ public record NodeContext(Path configFile, NodeConfig config, NetworkDirectory d
         var secrets = new AcquirerSecrets(KeyFiles.readSecret(secretFile), reversalKey::get);
         GatewayConfig settings = readSettings(GatewayConfig.DEFAULTS, GatewayConfig.class);
         var gateway = new GatewayNode(environment, settings, directory, getEndpoint(), secrets);
+        List<String> gatewayAddresses = directory.gatewayGroups().stream()
+                .flatMap(group -> group.members().stream())
+                .filter(member -> member.organization().equals(getEndpoint().organization()))
+                .map(Endpoint::toAddress)
+                .toList();
         GatewaySetup.serve(
                 production,
                 () -> new GatewaySetup(
-                        settings, Objects.requireNonNull(reversalKey.get()).getPublicKey()));
+                        settings, Objects.requireNonNull(reversalKey.get()).getPublicKey(), gatewayAddresses));
         var revocations = new KeyRevocationService(
                 production, directory.parameters().networkId(), gateway.getTokenAuthority(), getDataDirectory());
         InetSocketAddress address =
