@@ -44,6 +44,7 @@ import {
 import {
   type LockRestriction,
   lockRestrictionCodec,
+  NO_RESTRICTION,
   type OwnerStatus,
   ownerStatusCodec,
   type Restriction,
@@ -61,6 +62,7 @@ const OWNER_ORDER_RULES_VERSION = 5n;
 
 const LOCK_RESTRICTION_RULES_VERSION = 6n;
 const FUND_REQUEST_RULES_VERSION = 6n;
+const CURRENT_STATUS_RULES_VERSION = 6n;
 const OWNER_ORDER_KINDS: readonly Operation["kind"][] = [
   "setRecoveryKey",
   "recoverOwner",
@@ -323,6 +325,7 @@ const METHODS = {
   getSpendStatuses: { id: 318, request: list(spendCodec), response: list(struct(spendStatusFields)) },
   getOwedAmount: { id: 356, request: keyCodec, response: varint },
   getOwnerStatus: { id: 630, request: keyCodec, response: ownerStatusCodec },
+  getCurrentOwnerStatus: { id: 763, request: keyCodec, response: ownerStatusCodec },
   getLockRestrictions: {
     id: 761,
     request: list(keyCodec),
@@ -606,7 +609,13 @@ export class Ledger {
     const status = await this.#call(this.#network.getRegistryPartition(), METHODS.getOwnerStatus, owner);
     for (const partition of this.#network.listPartitions().slice(1)) {
       // These know a recovery key only once it has ordered a recovery.
-      const share = await this.#call(partition, METHODS.getOwnerStatus, owner).catch(ignoreNotFound);
+      let share = await this.#call(partition, METHODS.getOwnerStatus, owner).catch(ignoreNotFound);
+      const { complianceHeight, newOwner } = share?.restriction ?? NO_RESTRICTION;
+      const isOutdated =
+        complianceHeight !== status.restriction.complianceHeight || newOwner !== status.restriction.newOwner;
+      if (isOutdated && (await this.#hasRulesVersion(partition, CURRENT_STATUS_RULES_VERSION))) {
+        share = await this.#call(partition, METHODS.getCurrentOwnerStatus, owner);
+      }
       status.isKnown ||= share?.isKnown ?? false;
       status.recalledAmount += share?.recalledAmount ?? 0n;
       status.uncoveredAmount += share?.uncoveredAmount ?? 0n;

@@ -5,6 +5,7 @@ import { decode } from "../src/codec.js";
 import { generateHex } from "../src/crypto.js";
 import { type Operation, signedOperationCodec } from "../src/ledger.js";
 import { computeKeyHash, Network } from "../src/network.js";
+import { NO_RESTRICTION } from "../src/owner-status.js";
 import { SigningKey } from "../src/signer.js";
 import { CallError, type Endpoint, type Method } from "../src/transport.js";
 import { Wallet } from "../src/wallet.js";
@@ -12,7 +13,9 @@ import { createDirectory } from "./fixtures.js";
 import {
   createInvoice,
   createLockStatus,
+  createOwnerStatus,
   createWallet,
+  GET_OWNER_STATUS,
   GET_REGISTRY,
   MockNetwork,
   NETWORK,
@@ -22,7 +25,7 @@ import {
   WIDE_NETWORK_FILE,
 } from "./wallet-fixtures.js";
 
-const GET_LOCK_RESTRICTIONS = 761;
+const [GET_POLICY, GET_LOCK_RESTRICTIONS, GET_CURRENT_OWNER_STATUS] = [325, 761, 763];
 const [FIRST_PARTITION_PORT, SECOND_PARTITION_PORT] = [50, 51];
 
 class PartitionedNetwork extends MockNetwork {
@@ -101,6 +104,18 @@ test("a wallet pays from no lock whose recall only partition 0 knows, also once 
   transport.stoppedPort = FIRST_PARTITION_PORT;
   await wallet.synchronize();
   await assert.rejects(wallet.pay(createInvoice(1n)), { code: "insufficient_funds" });
+});
+
+test("an owner's status counts the locks of a partition that has not seen the order", async (context) => {
+  const { wallet, transport } = await createPartitionedWallet(context, 1);
+  const frozen = createOwnerStatus(wallet.publicKey, { isFrozen: true, complianceHeight: 1n, newOwner: undefined });
+  const statuses = [{ ...frozen, recalledAmount: 100n }, createOwnerStatus(wallet.publicKey, NO_RESTRICTION)];
+  const readPolicy = transport.handlers[GET_POLICY] as () => object;
+  transport.handlers[GET_POLICY] = () => ({ ...readPolicy(), rulesVersion: 6n });
+  transport.handlers[GET_OWNER_STATUS] = () => statuses.shift();
+  transport.handlers[GET_CURRENT_OWNER_STATUS] = () => ({ ...frozen, recalledAmount: 700n });
+
+  assert.equal((await wallet.ledger.getOwnerStatus(wallet.publicKey)).recalledAmount, 800n);
 });
 
 test("a redemption reports no shortage while the partition of an unseen lock is down", async (context) => {

@@ -305,6 +305,7 @@ final class AccessProbe implements AutoCloseable {
         callMethod(BankMethods.GET_REDEMPTION, new RedemptionQuery(account, new BankReference("a")));
         callMethod(BankMethods.READ_SUPPLY_CHANGES, new SupplyQuery(/* readsRedemptions= */ false, 0, 0, 10));
         callMethod(OwnerMethods.GET_OWNER_STATUS, account);
+        callMethod(OwnerMethods.GET_CURRENT_OWNER_STATUS, account);
         callMethod(OwnerMethods.TAKE_RECALLS, List.of());
         callMethod(OwnerMethods.GET_LOCK_RESTRICTIONS, List.of(account));
         callMethod(

@@ -14,6 +14,7 @@ import org.signonce.protocol.api.ledger.FundsQuery;
 import org.signonce.protocol.api.ledger.NetworkPolicy;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.Outcome;
+import org.signonce.protocol.api.ledger.OwnerRestriction;
 import org.signonce.protocol.api.ledger.OwnerStatus;
 import org.signonce.protocol.api.ledger.Registry;
 import org.signonce.protocol.api.ledger.SignedOperation;
@@ -31,6 +32,7 @@ import org.signonce.runtime.rpc.CallResult;
  */
 public record OwnerOrders(LedgerClient ledger, SigningKey signerKey) {
     private static final int RULES_VERSION = 5;
+    private static final int CURRENT_STATUS_RULES_VERSION = 6;
 
     /** Explains the refusal of a recovery key's registration, its replacement or a recovery. */
     public static String describeRefusal(Outcome outcome) {
@@ -90,18 +92,36 @@ public record OwnerOrders(LedgerClient ledger, SigningKey signerKey) {
     private CompletableFuture<Optional<OwnerStatus>> fetchShare(int partition, OwnerStatus first) {
         return Futures.<CallResult<OwnerStatus>>capture(
                         callback -> ledger.getOwnerStatus(partition, first.owner(), callback))
-                .thenApply(result -> {
-                    if (!(result instanceof CallResult.Failure<OwnerStatus> failure)
-                            || failure.code() != ErrorCode.NOT_FOUND) {
-                        return Optional.of(result.getOrThrow());
+                .thenCompose(result -> {
+                    Optional<OwnerStatus> share = result instanceof CallResult.Failure<OwnerStatus> failure
+                                    && failure.code() == ErrorCode.NOT_FOUND
+                            ? Optional.empty()
+                            : Optional.of(result.getOrThrow());
+                    return share.map(OwnerStatus::restriction)
+                                    .orElse(OwnerRestriction.NONE)
+                                    .equals(first.restriction())
+                            ? CompletableFuture.completedFuture(share)
+                            : fetchCurrentShare(partition, first.owner(), share);
+                });
+    }
+
+    /** Asks a partition that has not seen the newest order. Before rules version 6 it may lack that query, and {@code share} stands. */
+    private CompletableFuture<Optional<OwnerStatus>> fetchCurrentShare(
+            int partition, PublicKey owner, Optional<OwnerStatus> share) {
+        return Futures.<NetworkPolicy>call(callback -> ledger.getPolicy(partition, callback))
+                .thenCompose(policy -> {
+                    if (policy.rulesVersion() >= CURRENT_STATUS_RULES_VERSION) {
+                        return Futures.<OwnerStatus>call(
+                                        callback -> ledger.getCurrentOwnerStatus(partition, owner, callback))
+                                .thenApply(Optional::of);
                     }
-                    if (first.restriction().isRestricted()) {
+                    if (share.isEmpty()) {
                         throw new CallFailedException(
                                 ErrorCode.UNAVAILABLE,
                                 "ledger partition %d does not show the locks of owner=%s yet; retry after the next batch"
-                                        .formatted(partition, first.owner()));
+                                        .formatted(partition, owner));
                     }
-                    return Optional.empty();
+                    return CompletableFuture.completedFuture(share);
                 });
     }
 

@@ -135,6 +135,7 @@ public final class QueryService {
                 LedgerMethods.GET_EARLY_REVERSALS,
                 request -> new CallResult.Success<>(partition.getState().getEarlyReversals(request)));
         environment.getNetwork().register(OwnerMethods.GET_OWNER_STATUS, this::serveOwnerStatus);
+        serveAsync(OwnerMethods.GET_CURRENT_OWNER_STATUS, this::getCurrentOwnerStatus);
         serve(LedgerMethods.GET_BATCH, this::getBatch);
         serve(
                 LedgerMethods.GET_LOCK,
@@ -251,6 +252,32 @@ public final class QueryService {
                             ? responder
                             : new RecoveryKeyResponder(environment, getRouting().getPrimary(coordinator), responder));
         }
+    }
+
+    private void getCurrentOwnerStatus(PublicKey owner, Consumer<CallResult<OwnerStatus>> reply) {
+        if (partition.getSetup().partition() == LedgerRouting.COORDINATOR_PARTITION) {
+            loader.query(() -> new CallResult.Success<>(partition.getState().getOwnerStatus(owner)), reply);
+            return;
+        }
+        environment
+                .getNetwork()
+                .call(
+                        getRouting().getPrimary(LedgerRouting.COORDINATOR_PARTITION),
+                        OwnerMethods.GET_OWNER_STATUS,
+                        owner,
+                        RecoveryKeyResponder.TIMEOUT,
+                        result -> {
+                            if (result instanceof CallResult.Success<OwnerStatus>(OwnerStatus current)) {
+                                loader.query(
+                                        () -> new CallResult.Success<>(
+                                                partition.getState().getOwnerShare(current)),
+                                        reply);
+                            } else {
+                                reply.accept(new CallResult.Failure<>(
+                                        ErrorCode.UNAVAILABLE,
+                                        "ledger partition 0 has not answered for owner=" + owner));
+                            }
+                        });
     }
 
     private <Q, R> void serve(Method<Q, R> method, Function<Q, CallResult<R>> query) {

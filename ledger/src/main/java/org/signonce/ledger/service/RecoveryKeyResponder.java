@@ -15,7 +15,7 @@ import org.signonce.runtime.rpc.Responder;
  */
 record RecoveryKeyResponder(Environment environment, Endpoint coordinator, Responder<OwnerStatus> delegate)
         implements Responder<OwnerStatus> {
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     @Override
     public void respond(OwnerStatus status) {

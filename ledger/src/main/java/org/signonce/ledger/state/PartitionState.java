@@ -150,6 +150,10 @@ public final class PartitionState {
         return new OwnerQueries(setup, data).getStatus(owner);
     }
 
+    public OwnerStatus getOwnerShare(OwnerStatus current) {
+        return new OwnerQueries(setup, data).getShare(current);
+    }
+
     public VoidedSpends getVoidedSpends() {
         return data.voidedSpends();
     }

@@ -220,6 +220,11 @@ public final class AccessTable {
                             Kind.PRIVATE,
                             List.of(OWNER_AUTHORITY, AUDITOR),
                             AccessTable::filterOwnerStatus),
+                    new AccessRule<>(
+                            OwnerMethods.GET_CURRENT_OWNER_STATUS,
+                            Kind.PRIVATE,
+                            List.of(OWNER_AUTHORITY, AUDITOR),
+                            AccessTable::filterOwnerStatus),
                     restrict(LedgerMethods.GET_EARLY_REVERSALS, List.of(ACQUIRER, AUDITOR)),
                     restrict(LedgerMethods.GET_CLOSED_LOCK_NUMBERS, List.of(LOCK_OPERATOR, AUDITOR)),
                     restrict(SpendFeedMethods.READ_SPEND_FEED, List.of(NAMED_OPERATOR, AUDITOR)),

@@ -564,6 +564,11 @@ public final class LedgerClient {
         caller.call(partition, OwnerMethods.GET_OWNER_STATUS, owner, callback);
     }
 
+    /** See {@link OwnerMethods#GET_CURRENT_OWNER_STATUS}, which needs rules version 6. */
+    public void getCurrentOwnerStatus(int partition, PublicKey owner, Consumer<CallResult<OwnerStatus>> callback) {
+        caller.call(partition, OwnerMethods.GET_CURRENT_OWNER_STATUS, owner, callback);
+    }
+
     /** Asks the partition of the account. A ledger of version 0.4.0 lacks the method, and restricts nobody. */
     public void getRestriction(PublicKey owner, Consumer<CallResult<OwnerRestriction>> callback) {
         caller.callIfSupported(

@@ -1,7 +1,6 @@
 package org.signonce.simulator.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.Collections;
@@ -83,9 +82,7 @@ class RecallBacklogTest {
         OwnerStatus status = shop.await(new OwnerOrders(client, ownerKey).fetchStatus(owner));
 
         assertThat(status.restriction().isRecovered()).isTrue();
-        expectFailure(
-                "an owner's status omits other partitions until the order's batch ends",
-                () -> assertThat(status.recalledAmount()).isEqualTo(200));
+        assertThat(status.recalledAmount()).isEqualTo(200);
     }
 
     @Test

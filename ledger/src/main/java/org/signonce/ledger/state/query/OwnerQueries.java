@@ -17,16 +17,28 @@ import org.signonce.protocol.crypto.PublicKey;
 public record OwnerQueries(PartitionSetup setup, PartitionData data) {
     public OwnerStatus getStatus(PublicKey owner) {
         Restrictions restrictions = data.restrictions();
-        OwnerRestriction restriction = restrictions.getRestriction(owner);
-        PublicKey recoveryKey = findRecoveryKey(owner);
+        return createStatus(
+                owner, restrictions.getRestriction(owner), findRecoveryKey(owner), restrictions.findComplianceKey());
+    }
+
+    /** Counts this partition's locks as it will once it has the orders that partition 0 shows in {@code current}. */
+    public OwnerStatus getShare(OwnerStatus current) {
+        return createStatus(current.owner(), current.restriction(), current.recoveryKey(), current.complianceKey());
+    }
+
+    private OwnerStatus createStatus(
+            PublicKey owner,
+            OwnerRestriction restriction,
+            @Nullable PublicKey recoveryKey,
+            @Nullable PublicKey complianceKey) {
         return new OwnerStatus(
                 owner,
                 restriction,
                 restriction.isRestricted() || recoveryKey != null || hasMoneyRecord(owner),
                 recoveryKey,
-                restrictions.findComplianceKey(),
-                restriction.isRestricted() ? sumUnspentCoins(owner, /* isRecalled= */ true) : 0,
-                restriction.isRestricted() ? sumUnspentCoins(owner, /* isRecalled= */ false) : 0);
+                complianceKey,
+                restriction.isRestricted() ? sumUnspentCoins(owner, restriction, /* isRecalled= */ true) : 0,
+                restriction.isRestricted() ? sumUnspentCoins(owner, restriction, /* isRecalled= */ false) : 0);
     }
 
     private @Nullable PublicKey findRecoveryKey(PublicKey owner) {
@@ -44,11 +56,13 @@ public record OwnerQueries(PartitionSetup setup, PartitionData data) {
                         .anyMatch(committeeId -> data.returns().isCollecting(owner, committeeId));
     }
 
-    private long sumUnspentCoins(PublicKey owner, boolean isRecalled) {
+    private long sumUnspentCoins(PublicKey owner, OwnerRestriction restriction, boolean isRecalled) {
         LockTable locks = data.locks();
         return locks.streamRows(owner)
-                .filter(row -> data.recalledLocks().isRecalled(locks.getId(row)) == isRecalled)
                 .mapToObj(locks::getEntry)
+                .filter(lock -> isRecalled
+                        == (data.recalledLocks().isRecalled(locks.getId(lock.row()))
+                                || restriction.coversLock(lock.createdHeight())))
                 .mapToLong(LockEntry::getUnspentAmount)
                 .sum();
     }

@@ -18,6 +18,10 @@ public final class OwnerMethods {
     public static final Method<PublicKey, OwnerStatus> GET_OWNER_STATUS = new Method<>(
             630, "ledger.get_owner_status", Access.PUBLIC, PublicKey.CODEC, Codec.of(OwnerStatus::readFrom));
 
+    /** Like {@link #GET_OWNER_STATUS}, under the restriction that partition 0 has now. Another partition learns it only as the order's batch ends. */
+    public static final Method<PublicKey, OwnerStatus> GET_CURRENT_OWNER_STATUS = new Method<>(
+            763, "ledger.get_current_owner_status", Access.PUBLIC, PublicKey.CODEC, Codec.of(OwnerStatus::readFrom));
+
     /**
      * Leases recalled locks to the caller, and is a long poll while the partition has none. It takes the IDs of earlier locks whose
      * remaining coins no release can return at present.
