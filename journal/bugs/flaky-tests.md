@@ -71,7 +71,20 @@ never stalls. It now requires the order in each of ten trials that took less tha
 `HttpTerminalTest.waitsForRetryAfterUnlessItIgnoresAdvice` failed twice on an overloaded machine. By reading, the test built its response while the tap ran, and after 150 ms the terminal's hedge looked like a retry.
 It now builds the response first, and gives it to every request that is open by then.
 
-## A dilution attack without an accepted claim (open)
+## A dilution attack without an accepted claim
 
-`AdversarySystemTest.paysTheMerchantFirstWhenOwnersDiluteItsClaims` failed once beside a second test suite: no gateway accepted a claim, so the attack had not happened. The checker found no violation. The cause is unknown.
-The attack's one burst races with the conviction of its operator, which is the suspect. The test is unchanged.
+`AdversarySystemTest.paysTheMerchantFirstWhenOwnersDiluteItsClaims` failed once beside a second test suite: no gateway accepted a claim, so the attack had not happened. The checker found no violation.
+
+The attacker sent its payments to the gateway and its conflicting certificates to the ledger at the same moment. A gateway that was slow then met settled coins, and rightly refused every payment with `conflict`.
+The first suspect was the operator's conviction, but the refusals also occur with the watchtower paused. The failed run kept no counters, so this is the one cause that was reproduced.
+
+The attacker now submits once the gateway has answered the first payment of the burst. The test's workload file and assertions are unchanged. One run each on two cores, with about 24 attempts:
+
+| During the burst | Accepted claims before | After |
+|---|---|---|
+| No fault | 33 and 20 | 35 |
+| The gateways pause for 1.5 s | 0 | 21 |
+| The same, and the watchtower pauses | 0 | Not run |
+| One honest operator pauses for 1.5 s | Not run | 17 |
+
+Repeating a run whose attack has not happened was rejected, because that would also hide a gateway that refuses too much.

@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.signonce.protocol.MemberSet;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.api.gateway.PaymentOutcome;
@@ -22,6 +23,7 @@ final class PartialOverlapScenario extends PeriodicScenario {
 
     private final CheatingSpec.PartialOverlaps spec;
     private final PublicKey accomplice = SigningKey.generate(new SecureRandom()).getPublicKey();
+    private final CountDownLatch firstAnswer = new CountDownLatch(1);
 
     PartialOverlapScenario(CheatingSpec.PartialOverlaps spec) {
         super("partial_overlaps", spec.ratePerSecond());
@@ -73,10 +75,12 @@ final class PartialOverlapScenario extends PeriodicScenario {
         submitted.add(attacker.collectVotes(signDilution(attacker, largeCoins), secondMembers));
 
         attacker.awaitBurst(spec.burstIntervalMillis());
-        // The gateways' certificates need a round of votes and a write, so the owner's reach the ledger first.
         List<CompletableFuture<PaymentOutcome>> outcomes = payments.stream()
                 .map(payment -> terminal.payAtGateway(payment.getPayment(), 0))
                 .toList();
+        // Once the owner's certificates settle, a gateway that has yet to collect its votes refuses every payment.
+        outcomes.forEach(outcome -> outcome.whenComplete((_, _) -> firstAnswer.countDown()));
+        firstAnswer.await();
         attacker.submitToLedger(submitted);
         for (CompletableFuture<PaymentOutcome> outcome : outcomes) {
             attacker.countOutcome("partial_overlaps.gateway", Attacker.awaitResult(outcome));
