@@ -18,24 +18,23 @@ class StarvedGatewayTest {
     private final Payer payer = fixture.createPayer();
 
     @Test
-    void starvedGatewayKeepsALowWeightUntilItsHostRecovers() {
+    void onlyPartnerOfAGatewayKeepsALowWeightUntilItsHostRecovers() {
         Cancellable starvation = starveGateway(0, 45);
+        fixture.gatewayMachines.get(1).pause();
         collectWeights(2);
-        assertThat(collectWeights(3)).allMatch(percent -> percent <= 40);
+        assertThat(collectWeights(2)).allMatch(percent -> percent <= 15);
 
         starvation.cancel();
-        collectWeights(5);
+        collectWeights(6);
 
         assertThat(collectWeights(1)).containsOnly(100.0);
     }
 
     @Test
-    void starvedGatewayLeavesNearlyAllPaymentsToOthersWhileAPeerIsSilent() {
+    void delayAloneMovesNoPaymentsInACompleteLane() {
         starveGateway(0, 45);
-        fixture.gatewayMachines.get(1).pause();
-        collectWeights(2);
 
-        assertThat(collectWeights(2)).allMatch(percent -> percent <= 15);
+        assertThat(collectWeights(4)).containsOnly(100.0);
     }
 
     @Test
@@ -47,10 +46,10 @@ class StarvedGatewayTest {
     }
 
     @Test
-    void delayThatThePeersShareKeepsNoWeightLow() {
-        for (int index = 0; index < fixture.gateways.length; index++) {
-            starveGateway(index, 45);
-        }
+    void delayThatThePeerSharesKeepsNoWeightLow() {
+        fixture.gatewayMachines.get(1).pause();
+        starveGateway(0, 45);
+        starveGateway(2, 45);
         collectWeights(3);
 
         assertThat(collectWeights(3)).containsOnly(100.0);

@@ -16,11 +16,14 @@ import org.signonce.runtime.rpc.Endpoint;
  * once they fail, and then at the peers too, which wait for this gateway's outbox copies. See journal/decisions/starved-gateways.md.
  */
 final class LoopDelayMonitor {
-    /** Returns the mean delay of the event loop in microseconds. A peer without this method is not compared. */
+    /** Returns the recent peak of the event loop's mean delay in microseconds. A peer without this method is not compared. */
     static final Method<Empty, Long> GET_LOOP_DELAY = new Method<>(
             749, "gateway.get_loop_delay", Access.SAME_ORGANIZATION, Empty.CODEC, HealthReport.METHOD.responseCodec());
 
     private static final double DELAY_GAIN = 0.25;
+
+    /** The peak halves in about 1.7 s. Near the capacity, or on equally starved hosts, any peer has a low mean for a moment. */
+    private static final double PEAK_DECAY_FACTOR = 0.99;
 
     /** With this limit, a single stall does not exceed {@link #MAX_DELAY_MICROS}. */
     private static final long MAX_SAMPLE_MICROS = 30_000;
@@ -40,6 +43,7 @@ final class LoopDelayMonitor {
     private final Environment environment;
     private final Map<Endpoint, Answer> answersByPeer = new HashMap<>();
     private double meanDelayMicros;
+    private double peakDelayMicros;
     private long nextQueryMillis = Long.MIN_VALUE;
 
     private record Answer(long delayMicros, long expiryMillis) {}
@@ -51,7 +55,7 @@ final class LoopDelayMonitor {
     void start() {
         environment
                 .getNetwork()
-                .register(GET_LOOP_DELAY, (_, _, responder) -> responder.respond((long) meanDelayMicros));
+                .register(GET_LOOP_DELAY, (_, _, responder) -> responder.respond((long) peakDelayMicros));
     }
 
     /** Schedules {@code task}, and takes its lateness as a sample. */
@@ -60,12 +64,17 @@ final class LoopDelayMonitor {
         environment.schedule(delay, () -> {
             long delayMicros = Math.clamp((environment.getMonotonicNanos() - dueNanos) / 1_000, 0, MAX_SAMPLE_MICROS);
             meanDelayMicros += DELAY_GAIN * (delayMicros - meanDelayMicros);
+            peakDelayMicros = Math.max(meanDelayMicros, PEAK_DECAY_FACTOR * peakDelayMicros);
             task.run();
         });
     }
 
-    /** Returns by which factor the delay is too high, or 1 unless one of {@code peers} has a far lower one. Call it after each sample. */
+    /** Returns by which factor the delay is too high, or 1 unless {@code peers} is a single one with a far lower delay. Call it after each sample. */
     double computeExcessFactor(List<Endpoint> peers) {
+        // Otherwise the peers can do without this gateway, and near the capacity the load would oscillate between them.
+        if (peers.size() != 1) {
+            return 1;
+        }
         long nowMillis = environment.getMonotonicMillis();
         if (meanDelayMicros >= MIN_COMPARED_MICROS && nowMillis >= nextQueryMillis) {
             nextQueryMillis = nowMillis + QUERY_INTERVAL_MILLIS;
