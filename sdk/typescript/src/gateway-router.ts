@@ -132,14 +132,18 @@ export class GatewayRouter {
   }
 
   /** Returns the best gateway that is not in `excluded`. */
-  selectGateway(subject: Partitioned, excluded: readonly Endpoint[]): Endpoint | undefined {
-    return this.#selectAmong(this.#haveKeptLinksFailed() ? this.#furtherLinks : [], subject, excluded);
+  selectGateway(subject: Partitioned, excluded: readonly Endpoint[], drawnPercent?: number): Endpoint | undefined {
+    return this.#selectAmong(this.#haveKeptLinksFailed() ? this.#furtherLinks : [], subject, excluded, drawnPercent);
   }
 
-  #selectAmong(furtherLinks: Link[], subject: Partitioned, excluded: readonly Endpoint[]): Endpoint | undefined {
+  #selectAmong(
+    furtherLinks: Link[],
+    subject: Partitioned,
+    excluded: readonly Endpoint[],
+    drawnPercent = Math.floor(Math.random() * FULL_PERCENT),
+  ): Endpoint | undefined {
     this.#lastUseMillis = performance.now();
     const keptLinks = this.#sortKeptLinks(subject);
-    const drawnPercent = Math.floor(Math.random() * FULL_PERCENT);
     // Within one state, an open connection counts most, and then a group of which no member has failed.
     return [...keptLinks, ...furtherLinks]
       .map((link, index) => ({

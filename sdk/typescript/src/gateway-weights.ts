@@ -1,4 +1,5 @@
 import { boundedVarint, fixedHex, type Hex, list, struct } from "./codec.js";
+import type { PaymentId } from "./objects.js";
 import type { Endpoint } from "./transport.js";
 
 export const FULL_PERCENT = 100;
@@ -16,6 +17,14 @@ export const gatewayWeightsCodec = list(
   struct<GatewayWeight>({ gatewayId: fixedHex(4), percent: boundedVarint(FULL_PERCENT) }),
   MAX_WEIGHTS,
 );
+
+/**
+ * Returns the number from 0 to 99 that a gateway's weight must exceed to get the payment. Terminals and gateways derive
+ * the same one, so a payment that has avoided a gateway is not forwarded to it.
+ */
+export function computeDrawnPercent({ nonce }: Pick<PaymentId, "nonce">): number {
+  return Number.parseInt(nonce.slice(-6), 16) % FULL_PERCENT;
+}
 
 /** Returns the CRC-32 of `host:port`. Browsers have no implementation of it. */
 export function computeGatewayId({ host, port }: Pick<Endpoint, "host" | "port">): Hex {

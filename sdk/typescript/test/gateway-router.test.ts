@@ -3,9 +3,12 @@ import { type TestContext, test } from "node:test";
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { GatewayClient, type ReleaseOrder } from "../src/gateway.js";
 import { GatewayRouter } from "../src/gateway-router.js";
+import { computeGatewayId } from "../src/gateway-weights.js";
 import { Network } from "../src/network.js";
+import { selectHomeGroup } from "../src/payment-id-home.js";
 import { CallError, type Endpoint, type ErrorCode, type Transport } from "../src/transport.js";
 import { NETWORK_FILE, waitUntil } from "./fixtures.js";
+import { ANCHORS } from "./vectors.js";
 
 /** One for each lane, and two standbys. */
 const KEPT_OF_THREE_GROUPS = 5;
@@ -122,6 +125,53 @@ test("a further gateway is used only after the kept ones have been silent for 4 
   advanceClock(100);
   assert.equal(router.hasUsableGateway(), true);
   assert.ok(!silentPorts.has(router.selectNextGateway(subject, []).port));
+});
+
+test("a payment ID avoids a group whose near gateway, or both of whose other gateways, have a low weight", async (context) => {
+  const { router } = await connectToThreeSites(context, 4);
+  const merchant = ANCHORS.ledgerKey;
+  const paymentIds = Array.from({ length: 100 }, (_, index) => ({
+    terminalId: 1n,
+    nonce: index.toString(16).padStart(32, "0"),
+  }));
+
+  router.recordWeights(
+    [1, 3, 5, 6].map((port) => ({ gatewayId: computeGatewayId({ host: "127.0.0.1", port }), percent: 49 })),
+  );
+
+  const homes = paymentIds
+    .filter(router.createHomeFilter(merchant))
+    .map((paymentId) => selectHomeGroup(router.network.networkId, merchant, paymentId, 4));
+  assert.deepEqual(new Set(homes), new Set([2, 3]));
+});
+
+test("a lane whose near gateway was slow at first is measured again", async (context) => {
+  let nowMillis = 0;
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(performance, "now", () => nowMillis);
+  const roundTripMillisByPort = [1, 20, 30, 60, 20, 30];
+  const gateway_groups = [0, 3].map((first) => ({
+    members: [0, 1, 2].map((site) => `test@127.0.0.1:${first + site}`),
+  }));
+  const router = new GatewayRouter(new Network({ ...NETWORK_FILE, gateway_groups }), undefined, {
+    sendProbe: ({ port }) => new Promise((resolve) => setTimeout(resolve, roundTripMillisByPort[port])),
+    closeIdleConnection() {},
+  });
+  context.after(() => router.stop());
+  const runMillis = async (durationMillis: number) => {
+    for (const endMillis = nowMillis + durationMillis; nowMillis < endMillis; await yieldToEventLoop()) {
+      nowMillis++;
+      context.mock.timers.tick(1);
+    }
+  };
+  void router.probeAll();
+  await runMillis(1_000);
+  assert.deepEqual(getSelectedPorts(router), new Set([0, 4]));
+
+  roundTripMillisByPort[3] = 1;
+  await runMillis(20_000);
+
+  assert.deepEqual(getSelectedPorts(router), new Set([0, 3]));
 });
 
 test("failed releases go through every gateway of every group", async (context) => {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { computeGatewayId } from "../src/gateway-weights.js";
+import { computeDrawnPercent, computeGatewayId } from "../src/gateway-weights.js";
 import { HedgePolicy } from "../src/hedge-policy.js";
 import { parseAddress } from "../src/network.js";
 import { readVectorLines } from "./vectors.js";
@@ -24,17 +24,17 @@ test("the hedge rules follow the vectors that the Java SDK follows", (context) =
     expect_delay: (firstMillis, maxMillis, remainingMillis, isOverloaded) =>
       policy.computeDelayMillis({ firstMillis, maxMillis }, remainingMillis, isOverloaded === 1),
   };
+  const textActions: Record<string, (text: string) => unknown> = {
+    expect_gateway_id: (address) =>
+      computeGatewayId(parseAddress({ organization: "test", caCertificate: "" }, address) ?? assert.fail(address)),
+    expect_drawn_percent: (nonce) => computeDrawnPercent({ nonce }),
+  };
   const lines = readVectorLines("hedge-vectors.txt");
   assert.ok(lines.some((line) => line.startsWith("expect_")));
 
   for (const [index, line] of lines.entries()) {
     const [name = "", ...words] = line.split(" ");
-    const result =
-      name === "expect_gateway_id"
-        ? computeGatewayId(
-            parseAddress({ organization: "test", caCertificate: "" }, words[0] ?? "") ?? assert.fail(line),
-          )
-        : (actions[name] ?? assert.fail(line))(...words.map(Number));
+    const result = textActions[name]?.(words[0] ?? "") ?? (actions[name] ?? assert.fail(line))(...words.map(Number));
     if (name.startsWith("expect_")) assert.equal(String(result), words.at(-1), `vector ${index + 1}: ${line}`);
   }
 });

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.PaymentId;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.api.gateway.PaymentIdHome;
 import org.signonce.protocol.crypto.NetworkId;
@@ -114,19 +115,35 @@ public final class GatewayRouter {
 
     /** Returns the best gateway that is not in {@code excluded}, or null if all are. */
     public @Nullable Endpoint selectGateway(long partitionKey, List<Endpoint> excluded) {
-        return selectAmongNearest(countEligibleLinks(), partitionKey, excluded);
+        return selectAmongNearest(countEligibleLinks(), partitionKey, excluded, drawPercent());
+    }
+
+    /** Like {@link #selectGateway}, but applies the weights as a gateway does that forwards {@code spend}. */
+    @Nullable
+    Endpoint selectPaymentGateway(Spend spend, List<Endpoint> excluded) {
+        return selectAmongNearest(
+                countEligibleLinks(),
+                spend.partitionKey(),
+                excluded,
+                GatewayWeight.computeDrawnPercent(spend.paymentId()));
     }
 
     /** Continues with the distant gateways once the near ones are excluded, even if those still take payments. */
     public @Nullable Endpoint selectAmongAll(long partitionKey, List<Endpoint> excluded) {
         Endpoint gateway = selectGateway(partitionKey, excluded);
-        return gateway != null ? gateway : selectAmongNearest(orderedLinks.size(), partitionKey, excluded);
+        return gateway != null
+                ? gateway
+                : selectAmongNearest(orderedLinks.size(), partitionKey, excluded, drawPercent());
     }
 
-    private @Nullable Endpoint selectAmongNearest(int eligibleCount, long partitionKey, List<Endpoint> excluded) {
+    private int drawPercent() {
+        return weightedLinks.isEmpty() ? 0 : environment.getRandom().nextInt(GatewayWeight.FULL_PERCENT);
+    }
+
+    private @Nullable Endpoint selectAmongNearest(
+            int eligibleCount, long partitionKey, List<Endpoint> excluded, int drawnPercent) {
         lastUseMillis = environment.getMonotonicMillis();
         int lane = directory.getRangeIndex(partitionKey, laneLinks.size());
-        int drawnPercent = weightedLinks.isEmpty() ? 0 : environment.getRandom().nextInt(GatewayWeight.FULL_PERCENT);
         if (excluded.isEmpty() && laneLinks.get(lane).getState(drawnPercent) == GatewayLink.State.READY) {
             return laneLinks.get(lane).endpoint;
         }

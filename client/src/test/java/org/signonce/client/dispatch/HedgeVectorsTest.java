@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.runtime.rpc.Endpoint;
 
@@ -39,6 +40,9 @@ class HedgeVectorsTest {
             return HexFormat.of()
                     .toHexDigits(GatewayWeight.computeGatewayId(
                             Endpoint.of("test", words[1]).toAddress()));
+        }
+        if (words[0].equals("expect_drawn_percent")) {
+            return Integer.toString(GatewayWeight.computeDrawnPercent(PaymentId.parse("1-" + words[1])));
         }
         long[] arguments = parseArguments(words);
         return switch (words[0]) {

@@ -27,11 +27,21 @@ final class HedgeFilter {
         }
         int timeoutMillis = request.timeoutMillis();
         meanTimeoutMillis += TIMEOUT_GAIN * (Math.min(timeoutMillis, deadlineMillis) - meanTimeoutMillis);
-        return timeoutMillis < MAX_HEDGE_SHARE * meanTimeoutMillis;
+        return hasShortTimeout(request);
+    }
+
+    /** Returns whether {@code request} is a second attempt, of a terminal or a forwarding gateway, that a slow lane would finish too late. */
+    boolean isTooLate(PaymentRequest request) {
+        return !health.allowsHedges()
+                && hasShortTimeout(request)
+                && health.getMeanLatencyMillis() > request.timeoutMillis();
     }
 
     boolean isUseless(PaymentRequest hedge) {
-        return !health.allowsHedges()
-                && (!health.hasImpairedPeer() || health.getMeanLatencyMillis() > hedge.timeoutMillis());
+        return isTooLate(hedge) || (!health.allowsHedges() && !health.hasImpairedPeer());
+    }
+
+    private boolean hasShortTimeout(PaymentRequest request) {
+        return request.credential() != null && request.timeoutMillis() < MAX_HEDGE_SHARE * meanTimeoutMillis;
     }
 }

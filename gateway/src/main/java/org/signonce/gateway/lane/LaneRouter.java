@@ -8,6 +8,7 @@ import org.signonce.gateway.health.WeightTable;
 import org.signonce.gateway.lane.LaneMethods.GatewayState;
 import org.signonce.gateway.replication.AcquirerGroups;
 import org.signonce.gateway.replication.PaymentIdHomes;
+import org.signonce.protocol.Spend;
 import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.directory.NetworkDirectory;
@@ -73,9 +74,9 @@ public final class LaneRouter {
      * WeightTable#listBackupLanes backup lane}. It also returns null if that is this gateway.
      */
     @Nullable
-    Endpoint selectPaymentGateway(long partitionKey, List<Endpoint> excluded) {
-        int lane = directory.getRangeIndex(partitionKey, getLaneCount());
-        int drawnPercent = drawPercent();
+    Endpoint selectPaymentGateway(Spend spend, List<Endpoint> excluded) {
+        int lane = directory.getRangeIndex(spend.partitionKey(), getLaneCount());
+        int drawnPercent = GatewayWeight.computeDrawnPercent(spend.paymentId());
         Endpoint member = selectLaneMember(lane, excluded, drawnPercent);
         if (member != null && weights.getPercent(member) > drawnPercent) {
             return member;

@@ -111,9 +111,7 @@ public final class PaymentForwarder {
         } else if (isHedge
                 && hedgeFilter.isUseless(request)
                 && authorizer.checkPayment(request) instanceof Validation.Valid) {
-            // An earlier answer would make the terminal repeat the request while its first one is still open.
-            environment.schedule(
-                    Duration.ofMillis(request.timeoutMillis()), () -> listener.onOutcome(PaymentOutcome.PENDING));
+            ignoreHedge(request, listener);
         } else if (router.isOwnKey(request.payment().spend().partitionKey())
                 || !payments.isAdmitting()
                 || payments.isBelowFloor(request)
@@ -125,8 +123,18 @@ public final class PaymentForwarder {
         }
     }
 
+    /** An earlier answer would make the terminal repeat the request while its first one is still open. */
+    private void ignoreHedge(PaymentRequest request, PaymentListener listener) {
+        environment.schedule(
+                Duration.ofMillis(request.timeoutMillis()), () -> listener.onOutcome(PaymentOutcome.PENDING));
+    }
+
     /** Serves the payment at this gateway, whatever its key, and lets its latency count toward this gateway's weight. */
     public void servePayment(PaymentOrigin origin, PaymentRequest request, PaymentListener listener) {
+        if (hedgeFilter.isTooLate(request) && authorizer.checkPayment(request) instanceof Validation.Valid) {
+            ignoreHedge(request, listener);
+            return;
+        }
         payments.submitPayment(origin, request, new PaymentListener() {
             @Override
             public void onTimeline(PaymentTimeline timeline) {
@@ -234,8 +242,7 @@ public final class PaymentForwarder {
         }
 
         private void startNextAttempt() {
-            Endpoint member =
-                    router.selectPaymentGateway(request.payment().spend().partitionKey(), askedMembers);
+            Endpoint member = router.selectPaymentGateway(request.payment().spend(), askedMembers);
             openAttemptCount++;
             if (member != null) {
                 askedMembers.add(member);

@@ -3,6 +3,7 @@ package org.signonce.protocol.api.gateway;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32;
 import org.signonce.protocol.Arguments;
+import org.signonce.protocol.PaymentId;
 import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
@@ -27,6 +28,14 @@ public record GatewayWeight(int gatewayId, int percent) implements Encodable {
         var checksum = new CRC32();
         checksum.update(address.getBytes(StandardCharsets.UTF_8));
         return (int) checksum.getValue();
+    }
+
+    /**
+     * Returns the number from 0 to 99 that a gateway's weight must exceed to get the payment. Terminals and gateways derive the same one, so
+     * a payment that has avoided a gateway is not forwarded to it.
+     */
+    public static int computeDrawnPercent(PaymentId paymentId) {
+        return (int) (paymentId.nonceLow() & 0xffffff) % FULL_PERCENT;
     }
 
     public static GatewayWeight readFrom(ByteReader reader) {
