@@ -55,6 +55,7 @@ final class AdminServer implements AutoCloseable {
 
     private volatile @Nullable Node node;
     private volatile boolean stopping;
+    private volatile boolean isWarmingUp;
 
     AdminServer(NodeContext context, ProductionEnvironment environment) throws IOException {
         this.environment = environment;
@@ -78,6 +79,11 @@ final class AdminServer implements AutoCloseable {
     void setNode(Node started) {
         node = started;
         environment.execute(() -> scheduleReadinessLog(null));
+    }
+
+    /** The warm-up can outlast {@link ProductionEnvironment#isWarm}, and no peer should be restarted before it ends. */
+    void setWarmingUp(boolean isWarmingUp) {
+        this.isWarmingUp = isWarmingUp;
     }
 
     void markStopping() {
@@ -154,7 +160,7 @@ final class AdminServer implements AutoCloseable {
         if (certificateDefect != null) {
             return certificateDefect;
         }
-        String reason = environment.isWarm() ? started.findUnreadyReason() : "warming up";
+        String reason = isWarmingUp ? "warming up" : started.findUnreadyReason();
         AccessGuard guard = environment.findGuard();
         return reason == null && guard != null ? guard.findUnreadyReason() : reason;
     }

@@ -40,6 +40,7 @@ public final class NodeRunner {
                 AdminServer adminServer = new AdminServer(context, environment)) {
             LogConfigurator.switchToJson(config.name());
             environment.setWarm(WarmUp.TIMEOUT.isZero());
+            adminServer.setWarmingUp(!WarmUp.TIMEOUT.isZero());
             if (config.role() == Role.LEDGER) {
                 // Otherwise a host that cannot run the library would halt a ready node at its first lookup.
                 PointerIndex.loadLibrary(context.getDataDirectory().toString());
@@ -48,8 +49,9 @@ public final class NodeRunner {
             adminServer.setNode(node);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(environment, adminServer, node), "stop"));
             LOG.info("Started {} on {}", config.role(), context.getEndpoint());
-            WarmUp.runWarmUp(context);
+            WarmUp.runWarmUp(context, environment);
             environment.setWarm(true);
+            adminServer.setWarmingUp(false);
             environment.getTermination().join();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

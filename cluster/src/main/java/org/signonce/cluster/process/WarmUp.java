@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.signonce.cluster.Directories;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
@@ -13,14 +14,17 @@ import org.signonce.cluster.Role;
 import org.signonce.cluster.Topology;
 import org.signonce.cluster.local.PortReservation;
 import org.signonce.cluster.node.NodeContext;
+import org.signonce.protocol.api.gateway.GatewayWeight;
 import org.signonce.protocol.crypto.SignatureSupport;
+import org.signonce.runtime.production.ProductionEnvironment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Has the JVM compile a node's payment path before the node reports ready. Interpreted, that code carries a few percent of
  * its usual load. A guarantor or gateway therefore runs payments through a {@link WarmUpNetwork} first. The node itself
- * serves meanwhile, so a warm-up never prolongs an outage. See journal/decisions/warm-up.md.
+ * serves meanwhile, so a warm-up never prolongs an outage. A gateway that joins a busy lane uses the lane's payments instead, while its
+ * weight rises slowly. See journal/decisions/warm-up.md.
  */
 public final class WarmUp {
     /** The system property that limits the warm-up, in seconds; 0 skips it. */
@@ -44,10 +48,15 @@ public final class WarmUp {
 
     private static final long READY_POLL_INTERVAL_MILLIS = 50;
 
+    /** The time in which the weight of a gateway that was cold rises to 100. Until then its compiler has not seen all hot code. */
+    private static final Duration SLOW_START_DURATION = Duration.ofSeconds(10);
+
+    private static final String WEIGHT_GAUGE = "signonce_gateway_weight_percent";
+
     private WarmUp() {}
 
     /** Blocks for about {@link #TIMEOUT} at most. A failure only leaves the node slower at first, so it is logged. */
-    static void runWarmUp(NodeContext context) {
+    static void runWarmUp(NodeContext context, ProductionEnvironment environment) {
         Role role = context.config().role();
         long startNanos = System.nanoTime();
         boolean isSkipped = TIMEOUT.isZero() || role == Role.WATCHTOWER;
@@ -59,6 +68,12 @@ public final class WarmUp {
             return;
         }
         try {
+            if (role == Role.GATEWAY && isInBusyLane(environment)) {
+                environment.setWarm(true);
+                awaitCompilation(startNanos + TIMEOUT.toNanos());
+                LOG.info("Warmed up with the lane's payments in {} ms", (System.nanoTime() - startNanos) / 1_000_000);
+                return;
+            }
             int paymentCount = runPayments(
                     role,
                     context.getDataDirectory().resolve(DIRECTORY_NAME),
@@ -69,6 +84,20 @@ public final class WarmUp {
             LOG.warn("The warm-up failed, so the node is slow until real payments have warmed it up", exception);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A cold gateway has a reduced weight exactly while its lane is busy and a peer is ready. */
+    private static boolean isInBusyLane(ProductionEnvironment environment) {
+        return environment.callOnLoop(() -> environment.getMetrics().readGauge(WEIGHT_GAUGE))
+                < GatewayWeight.FULL_PERCENT;
+    }
+
+    private static void awaitCompilation(long deadlineNanos) throws InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(Math.min(SLOW_START_DURATION.toNanos(), deadlineNanos - System.nanoTime()));
+        var compiler = new CompilerActivity();
+        while (compiler.isBusy() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(READY_POLL_INTERVAL_MILLIS);
         }
     }
 

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
 
@@ -68,6 +69,13 @@ public final class Metrics {
     /** Registers or replaces a gauge. {@code value} is evaluated on the event loop at each collection. */
     public void registerGauge(String name, String help, DoubleSupplier value, String... labels) {
         getSeries(gauges, name, help).put(Labels.of(labels), value);
+    }
+
+    /** Returns the value of a registered gauge without labels. Call it on the event loop. */
+    public double readGauge(String name) {
+        Family<DoubleSupplier> family = Objects.requireNonNull(gauges.get(name), name);
+        return Objects.requireNonNull(family.seriesByLabels().get(Labels.EMPTY), name)
+                .getAsDouble();
     }
 
     /**
