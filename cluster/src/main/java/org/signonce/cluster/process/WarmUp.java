@@ -46,6 +46,14 @@ public final class WarmUp {
 
     private static final int MAX_PACED_ROUND_SIZE = 16;
 
+    /** The faults follow this share of the payments and then all of them, because the JVM profiles only code that has run often. */
+    private static final int FIRST_FAULTS_DIVISOR = 4;
+
+    private static final Duration STALL_DURATION = Duration.ofMillis(400);
+
+    /** The peers of a gateway take its work over after 1 s. */
+    private static final Duration CRASH_DURATION = Duration.ofMillis(1_300);
+
     private static final long READY_POLL_INTERVAL_MILLIS = 50;
 
     /** The time in which the weight of a gateway that was cold rises to 100. Until then its compiler has not seen all hot code. */
@@ -122,6 +130,7 @@ public final class WarmUp {
             }
             int paymentCount = 0;
             int roundIndex = 0;
+            int nextFaultsPaymentCount = isGateway ? minPaymentCount / FIRST_FAULTS_DIVISOR : Integer.MAX_VALUE;
             var compiler = new CompilerActivity();
             while ((compiler.isBusy() || paymentCount < minPaymentCount) && System.nanoTime() - deadlineNanos < 0) {
                 int roundSize = ROUND_SIZES.get(roundIndex++ % ROUND_SIZES.size());
@@ -130,11 +139,29 @@ public final class WarmUp {
                     roundSize = Math.min(roundSize, MAX_PACED_ROUND_SIZE);
                 }
                 paymentCount += isGateway ? traffic.submitTaps(roundSize) : traffic.requestVotes(roundSize);
+                if (paymentCount >= nextFaultsPaymentCount) {
+                    nextFaultsPaymentCount = paymentCount < minPaymentCount ? minPaymentCount : Integer.MAX_VALUE;
+                    runFaults(network, traffic);
+                }
             }
             return paymentCount;
         } finally {
             Directories.deleteRecursively(directory);
         }
+    }
+
+    /** The compiler omits branches that have never run, and discards the code at the first real fault, when the load is highest. */
+    private static void runFaults(WarmUpNetwork network, WarmUpTraffic traffic) throws InterruptedException {
+        NodeSpec gateway = network.getDeployment().listNodes(Role.GATEWAY).getFirst();
+        for (NodeSpec node : List.of(
+                gateway, network.getDeployment().listNodes(Role.GUARANTOR).getFirst())) {
+            network.stallNode(node, STALL_DURATION);
+            traffic.submitTapsInOpenLoop(STALL_DURATION.plus(STALL_DURATION.dividedBy(2)));
+        }
+        network.crashNode(gateway);
+        traffic.submitTapsInOpenLoop(CRASH_DURATION);
+        network.startInitializedNode(gateway);
+        traffic.submitTapsInOpenLoop(STALL_DURATION);
     }
 
     private static final class CompilerActivity {

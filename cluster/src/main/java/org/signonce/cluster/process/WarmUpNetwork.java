@@ -3,10 +3,12 @@ package org.signonce.cluster.process;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.signonce.cluster.Deployment;
@@ -32,7 +34,9 @@ final class WarmUpNetwork implements AutoCloseable {
     private final Deployment deployment;
     private final NetworkDirectory directory;
     private final List<ProductionEnvironment> environments = new ArrayList<>();
-    private final Map<ProductionEnvironment, Node> nodesByEnvironment = new LinkedHashMap<>();
+    private final Map<NodeSpec, RunningNode> runningNodes = new LinkedHashMap<>();
+
+    private record RunningNode(ProductionEnvironment environment, Node node) {}
 
     /** Generates the network's files in {@code path}. */
     WarmUpNetwork(Path path, Topology topology, PortReservation ports) throws IOException {
@@ -68,17 +72,37 @@ final class WarmUpNetwork implements AutoCloseable {
 
     void startNodes(List<NodeSpec> nodes) throws IOException {
         for (NodeSpec spec : nodes) {
-            NodeContext context = NodeContext.load(deployment.getConfigFile(spec));
-            NodeInitializer.initialize(context, NodeInitializer.Mode.GENESIS);
-            ProductionEnvironment environment = addEnvironment(
-                    context.createEnvironmentBuilder(LogConfigurator.WARM_UP_THREAD_PREFIX + spec.name()));
-            nodesByEnvironment.put(environment, context.startNode(environment, NodeContext::createNode));
+            NodeInitializer.initialize(NodeContext.load(deployment.getConfigFile(spec)), NodeInitializer.Mode.GENESIS);
+            startInitializedNode(spec);
         }
     }
 
+    void startInitializedNode(NodeSpec spec) {
+        NodeContext context = NodeContext.load(deployment.getConfigFile(spec));
+        ProductionEnvironment environment =
+                addEnvironment(context.createEnvironmentBuilder(LogConfigurator.WARM_UP_THREAD_PREFIX + spec.name()));
+        runningNodes.put(spec, new RunningNode(environment, context.startNode(environment, NodeContext::createNode)));
+    }
+
+    /** Closes the node's sockets without a hand-over. Only a gateway leaves no thread behind. */
+    void crashNode(NodeSpec spec) {
+        Objects.requireNonNull(runningNodes.remove(spec)).environment().close();
+    }
+
+    /** Blocks the node's event loop for {@code duration}, and returns at once. */
+    void stallNode(NodeSpec spec, Duration duration) {
+        Objects.requireNonNull(runningNodes.get(spec)).environment().execute(() -> {
+            try {
+                Thread.sleep(duration);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        });
+    }
+
     boolean isReady() {
-        return nodesByEnvironment.entrySet().stream()
-                .allMatch(entry -> entry.getKey().callOnLoop(entry.getValue()::isReady));
+        return runningNodes.values().stream()
+                .allMatch(running -> running.environment().callOnLoop(running.node()::isReady));
     }
 
     ProductionEnvironment createClientEnvironment() {
@@ -90,9 +114,9 @@ final class WarmUpNetwork implements AutoCloseable {
     public void close() {
         try {
             // A graceful stop also ends the threads of the shard map's consensus.
-            CompletableFuture.allOf(nodesByEnvironment.entrySet().stream()
-                            .map(entry -> entry.getKey()
-                                    .<Boolean>submit(done -> entry.getValue().stop(() -> done.accept(true))))
+            CompletableFuture.allOf(runningNodes.values().stream()
+                            .map(running -> running.environment()
+                                    .<Boolean>submit(done -> running.node().stop(() -> done.accept(true))))
                             .toArray(CompletableFuture<?>[]::new))
                     .orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .join();

@@ -53,6 +53,18 @@ final class WarmUpTraffic {
     /** Each round has one tap over HTTP. Every so many rounds, a tap fails and is reversed, and a terminal reconnects. */
     private static final int ROUNDS_PER_FAILURE = 2;
 
+    /** The timeout of the taps that meet a fault. The gateways' rules for an overload apply only to so short a one. */
+    private static final int DEADLINE_MILLIS = 300;
+
+    private static final long OPEN_LOOP_INTERVAL_MILLIS = 10;
+    private static final int OPEN_LOOP_TAPS_PER_GATEWAY = 3;
+
+    /** In one of so many intervals, a tap over HTTP is sent and reversed. A connection serves one request at a time. */
+    private static final int HTTP_INTERVAL_COUNT = 5;
+
+    /** Bounds the backlog on a machine that cannot carry the open loop's rate. */
+    private static final int MAX_OPEN_TAPS = 400;
+
     private final WarmUpNetwork network;
     private final ProductionEnvironment environment;
     private final LedgerClient ledger;
@@ -64,6 +76,7 @@ final class WarmUpTraffic {
     private final Map<NodeSpec, Channel> httpChannels = new HashMap<>();
     private final SslContext tlsContext;
     private int roundCount;
+    private int openTapCount;
 
     WarmUpTraffic(WarmUpNetwork network) throws SSLException {
         this.tlsContext = SslContextBuilder.forClient()
@@ -117,7 +130,7 @@ final class WarmUpTraffic {
     /** Sends taps to every gateway, one per request, and returns how many were accepted. */
     int submitTaps(int roundSize) {
         List<NodeSpec> nodes = network.getDeployment().listNodes(Role.GATEWAY);
-        nodes.forEach(node -> httpChannels.computeIfAbsent(node, this::connectHttp));
+        reconnectHttp(nodes);
         boolean hasFailure = ++roundCount % ROUNDS_PER_FAILURE == 0;
         if (hasFailure) {
             Channel channel = connectHttp(nodes.getFirst());
@@ -139,14 +152,51 @@ final class WarmUpTraffic {
                 }
                 postTap(Objects.requireNonNull(httpChannels.get(node)), TIMEOUT_MILLIS, "keep-alive");
                 for (int index = 0; index < roundSize; index++) {
-                    submitTap(node.toEndpoint(), hasFailure && index == 0 ? 1 : TIMEOUT_MILLIS, round);
+                    submitTap(
+                            node.toEndpoint(),
+                            wallets.signPayment(terminal),
+                            hasFailure && index == 0 ? 1 : TIMEOUT_MILLIS,
+                            round::countAnswer);
                 }
             }
         });
     }
 
-    private void submitTap(Endpoint gateway, int timeoutMillis, Round round) {
-        Payment payment = wallets.signPayment(terminal);
+    /** Sends taps for {@code duration} without waiting for their answers, so that they queue behind a fault. Some are hedged. */
+    void submitTapsInOpenLoop(Duration duration) throws InterruptedException {
+        List<NodeSpec> nodes = network.getDeployment().listNodes(Role.GATEWAY);
+        for (long endNanos = System.nanoTime() + duration.toNanos(); System.nanoTime() - endNanos < 0; ) {
+            reconnectHttp(nodes);
+            environment.runOnLoop(() -> {
+                for (int index = 0; index < nodes.size() && openTapCount < MAX_OPEN_TAPS; index++) {
+                    submitOpenTaps(nodes.get(index), nodes.get((index + 1) % nodes.size()));
+                }
+            });
+            Thread.sleep(OPEN_LOOP_INTERVAL_MILLIS);
+        }
+    }
+
+    private void submitOpenTaps(NodeSpec gateway, NodeSpec standby) {
+        for (int index = 0; index < OPEN_LOOP_TAPS_PER_GATEWAY; index++) {
+            Payment payment = wallets.signPayment(terminal);
+            openTapCount++;
+            submitTap(gateway.toEndpoint(), payment, DEADLINE_MILLIS, _ -> openTapCount--);
+            if (index == 0) {
+                submitTap(standby.toEndpoint(), payment, DEADLINE_MILLIS / 2, _ -> {});
+            }
+        }
+        Channel channel = Objects.requireNonNull(httpChannels.get(gateway));
+        if (environment.getRandom().nextInt(HTTP_INTERVAL_COUNT) == 0) {
+            post(channel, "/v1/reversals", postTap(channel, DEADLINE_MILLIS, "keep-alive"), "", "keep-alive");
+        }
+    }
+
+    private void reconnectHttp(List<NodeSpec> nodes) {
+        nodes.forEach(node -> httpChannels.compute(
+                node, (_, channel) -> channel != null && channel.isOpen() ? channel : connectHttp(node)));
+    }
+
+    private void submitTap(Endpoint gateway, Payment payment, int timeoutMillis, Consumer<Boolean> callback) {
         var request =
                 PaymentRequest.ofTerminal(terminal, payment, payment.spend().amount(), timeoutMillis);
         gateways.submitPaymentsWithAdvice(gateway, List.of(request), new AdviceSink(), (_, outcome) -> {
@@ -155,26 +205,31 @@ final class WarmUpTraffic {
                         new ReversalRequest(terminal, payment), /* awaitsFinality= */ false);
                 gateways.reverseTaps(gateway, List.of(reversal), TIMEOUT, (_, _) -> {});
             }
-            round.countAnswer(outcome.isAccepted());
+            callback.accept(outcome.isAccepted());
         });
     }
 
-    /** The end of the pipeline discards the responses. */
+    /** The end of the pipeline discards the responses. The channel is closed if the gateway is down. */
     private Channel connectHttp(NodeSpec gateway) {
         Channel channel = NettyChannels.createClientChannel();
         channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
         environment.getEventLoopGroup().register(channel).syncUninterruptibly();
         return channel.connect(new InetSocketAddress(gateway.host(), gateway.servicePort()))
-                .syncUninterruptibly()
+                .awaitUninterruptibly()
                 .channel();
     }
 
-    private void postTap(Channel channel, int timeoutMillis, String connectionOption) {
+    private Payment postTap(Channel channel, int timeoutMillis, String connectionOption) {
         Payment payment = wallets.signPayment(terminal);
+        String extraFields = ",\"amount\":" + payment.spend().amount() + ",\"timeout_millis\":" + timeoutMillis;
+        post(channel, "/v1/payments", payment, extraFields, connectionOption);
+        return payment;
+    }
+
+    private void post(Channel channel, String path, Payment payment, String extraFields, String connectionOption) {
         String body = "{\"payment\":\"" + HexFormat.of().formatHex(payment.encode()) + "\",\"payment_id\":\""
-                + payment.spend().paymentId() + "\",\"amount\":"
-                + payment.spend().amount() + ",\"timeout_millis\":" + timeoutMillis + "}";
-        String request = "POST /v1/payments HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + terminal.toApiKey()
+                + payment.spend().paymentId() + "\"" + extraFields + "}";
+        String request = "POST " + path + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + terminal.toApiKey()
                 + "\r\nConnection: " + connectionOption + "\r\nContent-Type: application/json\r\nContent-Length: "
                 + body.length() + "\r\n\r\n" + body;
         if (channel.isWritable()) {
