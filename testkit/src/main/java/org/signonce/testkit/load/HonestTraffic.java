@@ -41,6 +41,9 @@ public final class HonestTraffic implements AutoCloseable {
         context.getCounters().add("load_processes", layout.processCount());
         context.getCounters().add("load_threads", layout.countThreads());
         if (layout.processCount() == 1) {
+            if (FaultWarmUp.isRequired(context.getWorkload(), context.getShare())) {
+                FaultWarmUp.runWarmUp(context);
+            }
             sources.add(new LocalTraffic(context, layout, 0));
             return;
         }

@@ -43,7 +43,8 @@ final class LoadProcess implements TrafficSource, AutoCloseable {
             Path clusterDirectory,
             WorkerShare worker,
             LoadLayout layout,
-            int processIndex)
+            int processIndex,
+            boolean needsFaultWarmUp)
             implements Request {}
 
     record Start(long startTimeMillis) implements Request {}
@@ -81,7 +82,8 @@ final class LoadProcess implements TrafficSource, AutoCloseable {
                 context.getCluster().getDeployment().directory(),
                 options.share(),
                 layout,
-                processIndex));
+                processIndex,
+                FaultWarmUp.isRequired(workload, options.share())));
     }
 
     ProcessHandle getHandle() {

@@ -35,6 +35,9 @@ public final class LoadProcessMain {
         try (LocalCluster cluster = LocalCluster.attach(prepare.clusterDirectory());
                 var context = new RunContext(workload, options, cluster, "process-" + prepare.processIndex())) {
             context.runTasks(List.of(() -> {
+                if (prepare.needsFaultWarmUp()) {
+                    FaultWarmUp.runWarmUp(context);
+                }
                 var traffic = new LocalTraffic(context, prepare.layout(), prepare.processIndex());
                 printReply(EMPTY_REPLY);
                 for (String line; (line = input.readLine()) != null; ) {
