@@ -236,6 +236,9 @@ public final class HealthReporter {
         List<Integer> backupLanes = table.listBackupLanes(groups.getOwnIndex(), groups.getGroupCount());
         if (nowMillis >= nextUpdateMillis) {
             nextUpdateMillis = nowMillis + WeightController.UPDATE_INTERVAL_MILLIS;
+            if (!environment.isWarm()) {
+                controller.beginSlowStart();
+            }
             controller.updateWeight(
                     isReady.getAsBoolean(), Math.min(computePeerMillis(), computeBackupMillis(backupLanes)));
         }

@@ -75,13 +75,18 @@ final class WeightController {
         return percent;
     }
 
+    /** Makes the weight rise by 1 in each update until it is full, so that a cold gateway compiles its code before it needs it. */
+    void beginSlowStart() {
+        remainingSlowUpdateCount = GatewayWeight.FULL_PERCENT;
+    }
+
     /** {@code excessFactor} is that of {@link LoopDelayMonitor#computeExcessFactor}. */
     void reduceStarvedWeight(double excessFactor, boolean hasSilentPeer) {
         int minPercent = Math.min(percent, hasSilentPeer ? INDISPENSABLE_PERCENT : STARVED_PERCENT);
         percent = Math.max(minPercent, (int) (percent / (excessFactor * excessFactor)));
         // A shorter delay may be the start of one that the peers share.
         if (percent <= STARVED_PERCENT) {
-            remainingSlowUpdateCount = SLOW_UPDATE_COUNT;
+            remainingSlowUpdateCount = Math.max(remainingSlowUpdateCount, SLOW_UPDATE_COUNT);
         }
     }
 
