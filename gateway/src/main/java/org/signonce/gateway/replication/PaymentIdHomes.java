@@ -126,6 +126,11 @@ public final class PaymentIdHomes {
         return monitor.findStatus(gateway) != null;
     }
 
+    /** Returns whether {@code gateway} had recovered its tables at this gateway's last poll. */
+    public boolean isRecovered(Endpoint gateway) {
+        return monitor.isReady(gateway);
+    }
+
     public long getRoundTripMillis(Endpoint gateway) {
         return monitor.getRoundTripMillis(gateway);
     }

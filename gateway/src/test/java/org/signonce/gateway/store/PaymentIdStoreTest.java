@@ -327,7 +327,7 @@ class PaymentIdStoreTest {
         assertThat(store.getTable().assignEntries(createEntry(2, 7)).getValue(0))
                 .isEqualTo(7);
 
-        simulation.runFor(Duration.ofMillis(4_000));
+        simulation.runFor(Duration.ofSeconds(4));
 
         assertThat(store.getTable().assignEntries(createEntry(1, 7)).getValue(0))
                 .isEqualTo(5);
