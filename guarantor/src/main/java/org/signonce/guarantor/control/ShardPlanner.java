@@ -19,6 +19,9 @@ final class ShardPlanner {
     /** Until it has replaced a slow member, a node copies at this multiple of the usual rate. It still yields to votes. */
     private static final int URGENT_COPY_FACTOR = 8;
 
+    /** The pause of a demotion waits for the slow node, so it is worthwhile only if no replacement turns up. */
+    private static final long DEMOTION_DELAY_MILLIS = 2_000;
+
     private final ShardMap map;
     private final NodeMonitor monitor;
     private final ControllerConfig config;
@@ -109,6 +112,8 @@ final class ShardPlanner {
                         nodeId -> detector.canReplace(nodeId, slowNodeId),
                         nodeId ->
                                 monitor.hasCopy(nodeId, shard) || detector.canCopy(nodeId, monitor.getLockCount(shard)))
+                .filter(members -> !members.contains(slowNodeId)
+                        || detector.getSlowDurationMillis(slowNodeId) >= DEMOTION_DELAY_MILLIS)
                 .map(members -> ReconfigurationPlan.createMove(
                         shard,
                         members,

@@ -51,6 +51,7 @@ final class SlowNodeDetector {
 
     private static final class History {
         long slowMillis = Long.MIN_VALUE;
+        long slowSinceMillis;
         long detectionMillis = Long.MIN_VALUE;
         long assignmentMillis = Long.MIN_VALUE;
         int doublingCount;
@@ -129,6 +130,12 @@ final class SlowNodeDetector {
         return report != null && lockCount < report.delays().maxCopiedLockCount();
     }
 
+    /** Returns for how long a node that is slow now has been found slow. */
+    long getSlowDurationMillis(String nodeId) {
+        History history = histories.get(nodeId);
+        return history == null ? 0 : history.slowMillis - history.slowSinceMillis;
+    }
+
     boolean isAvoided(String nodeId) {
         return isWithinPeriod(nodeId, history -> history.slowMillis, AVOIDANCE_MILLIS);
     }
@@ -197,6 +204,9 @@ final class SlowNodeDetector {
             history.doublingCount = nowMillis - history.assignmentMillis < RELAPSE_MILLIS
                     ? Math.min(MAX_DOUBLINGS, history.doublingCount + 1)
                     : 0;
+        }
+        if (history.slowMillis < nowMillis - MAX_REPORT_AGE_MILLIS) {
+            history.slowSinceMillis = nowMillis;
         }
         history.slowMillis = nowMillis;
     }

@@ -8,7 +8,7 @@ import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 
 /**
- * The delays that one node has observed in the last 1.2 s.
+ * The delays that one node has observed in the last 0.9 s.
  *
  * @param loopDelay how late the node's own event loop ran a timer
  * @param commitDelays for each member of the shards of which the node is the primary, how long a commit waited for that member alone

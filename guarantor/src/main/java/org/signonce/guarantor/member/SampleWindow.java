@@ -1,8 +1,8 @@
 package org.signonce.guarantor.member;
 
-/** The samples of the last 1.2 s, in buckets of 100 ms. */
+/** The samples of the last 0.9 s, in buckets of 75 ms. */
 final class SampleWindow {
-    private static final long BUCKET_MILLIS = 100;
+    private static final long BUCKET_MILLIS = 75;
     private static final int PART_COUNT = 3;
     private static final int BUCKETS_PER_PART = 4;
     private static final int BUCKET_COUNT = PART_COUNT * BUCKETS_PER_PART;

@@ -51,6 +51,10 @@ final class Attempt implements Cancellable {
         ended = true;
     }
 
+    boolean hasEnded() {
+        return ended;
+    }
+
     void finish(ReconfigurationResult result) {
         if (!ended) {
             ended = true;

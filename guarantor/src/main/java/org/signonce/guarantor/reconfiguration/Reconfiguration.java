@@ -26,17 +26,18 @@ import org.signonce.protocol.rpc.Method;
 final class Reconfiguration {
     private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PUBLISH_TIMEOUT = Duration.ofSeconds(1);
-    private static final int MAX_ACTIVATION_ATTEMPTS = 64;
 
     private final Attempt attempt;
     private final ShardMapStore store;
+    private final ActivationQueue activations;
     private final ReconfigurationPlan plan;
     private final List<String> targetNodeIds;
     private final Set<String> precopySourceIds = new TreeSet<>();
     private long minLockHeight;
     private long sealMillis;
 
-    Reconfiguration(Attempt attempt, ShardMapStore store, ReconfigurationPlan plan) {
+    Reconfiguration(Attempt attempt, ShardMapStore store, ActivationQueue activations, ReconfigurationPlan plan) {
+        this.activations = activations;
         this.attempt = attempt;
         this.store = store;
         this.plan = plan;
@@ -178,7 +179,8 @@ final class Reconfiguration {
                 },
                 () -> {
                     attempt.beginStep(ReconfigurationProgress.Step.ACTIVATE);
-                    activate(map, children, 1);
+                    activations.addActivation(new ActivationQueue.Activation(
+                            attempt, map, plan.parents(), children, next -> publish(next, children)));
                 });
     }
 
@@ -210,21 +212,6 @@ final class Reconfiguration {
                 .filter(parent -> parent.range().overlaps(child.range()))
                 .mapToLong(ShardConfiguration::minLockHeight)
                 .reduce(minLockHeight, Math::max);
-    }
-
-    /** Retries only while other shards change: {@link #readMap} ends the attempt once a parent is replaced. */
-    private void activate(ShardMap map, List<ShardConfiguration> children, int attemptNumber) {
-        ShardMap next = map.withReplacedShards(plan.parents(), children);
-        store.compareAndSet(next, attempt.requireSuccess(null, stored -> {
-            if (stored) {
-                publish(next, children);
-            } else if (attemptNumber == MAX_ACTIVATION_ATTEMPTS) {
-                attempt.finish(
-                        new ReconfigurationResult.Failed(null, "the shard map changed " + attemptNumber + " times"));
-            } else {
-                readMap(current -> activate(current, children, attemptNumber + 1));
-            }
-        }));
     }
 
     /**

@@ -16,6 +16,7 @@ import org.signonce.runtime.Environment;
 public final class Reconfigurer {
     private final Environment environment;
     private final ShardMapStore store;
+    private final ActivationQueue activations;
 
     /** The node from which each node has last failed to copy. */
     private final Map<String, String> failedSourcesByTarget = new HashMap<>();
@@ -23,6 +24,7 @@ public final class Reconfigurer {
     public Reconfigurer(Environment environment, ShardMapStore store) {
         this.environment = environment;
         this.store = store;
+        this.activations = new ActivationQueue(store);
     }
 
     /** Makes one attempt. {@code onFinished} runs once, unless the attempt is cancelled first. */
@@ -31,7 +33,7 @@ public final class Reconfigurer {
             Consumer<ReconfigurationProgress> onProgress,
             Consumer<ReconfigurationResult> onFinished) {
         Attempt attempt = new Attempt(environment, failedSourcesByTarget, onProgress, onFinished);
-        new Reconfiguration(attempt, store, plan).start();
+        new Reconfiguration(attempt, store, activations, plan).start();
         return attempt;
     }
 
@@ -47,7 +49,7 @@ public final class Reconfigurer {
             Consumer<ReconfigurationResult> onFinished) {
         Arguments.requirePositive("minLockHeight", minLockHeight);
         Attempt attempt = new Attempt(environment, failedSourcesByTarget, onProgress, onFinished);
-        new Reconfiguration(attempt, store, plan).startReopen(minLockHeight);
+        new Reconfiguration(attempt, store, activations, plan).startReopen(minLockHeight);
         return attempt;
     }
 }

@@ -202,6 +202,23 @@ class SlowMemberTest {
         assertThat(refusalCount).isZero();
     }
 
+    @Test
+    void activatesTheShardsOfASlowNodeTogether() {
+        startOperator(16, Map.of());
+        simulation
+                .getNetwork()
+                .delayMessages(
+                        message -> message.isRequest()
+                                && message.request().method().name().equals("map.compare_and_set"),
+                        Duration.ofMillis(60));
+
+        operator.getMachine("n1").setDiskLatency(DelayRange.ofMillis(40, 60));
+        simulation.runFor(REPLACEMENT_LIMIT);
+
+        assertThat(countReplicas("n1")).isZero();
+        assertThat(refusalCount).isZero();
+    }
+
     private static Environment removeDelayReports(Environment environment) {
         return Decorators.wrapHandler(
                 environment,
