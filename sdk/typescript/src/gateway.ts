@@ -15,7 +15,7 @@ import {
 } from "./codec.js";
 import { hashCodec, keyCodec, signatureCodec } from "./crypto.js";
 import { GatewayRouter, KEPT_GATEWAYS } from "./gateway-router.js";
-import { type GatewayWeight, gatewayWeightsCodec, SILENT_PERCENT } from "./gateway-weights.js";
+import { computeDrawnPercent, type GatewayWeight, gatewayWeightsCodec, SILENT_PERCENT } from "./gateway-weights.js";
 import { HedgePolicy } from "./hedge-policy.js";
 import { type Capture, captureCodec, isHold } from "./holds.js";
 import { splitIntoChunks } from "./ledger.js";
@@ -336,7 +336,9 @@ export class GatewayClient {
       };
       const startAttempt = () => {
         const gateway =
-          askedGateways.length < KEPT_GATEWAYS ? this.router.selectGateway(spend, askedGateways) : undefined;
+          askedGateways.length < KEPT_GATEWAYS
+            ? this.router.selectGateway(spend, askedGateways, computeDrawnPercent(spend.paymentId))
+            : undefined;
         if (gateway === undefined) return;
         askedGateways.push(gateway);
         awaitedGateways.add(gateway);

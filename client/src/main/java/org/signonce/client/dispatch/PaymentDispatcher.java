@@ -130,7 +130,7 @@ public final class PaymentDispatcher {
     private boolean queueAttempt(Dispatch dispatch) {
         Endpoint gateway = dispatch.gateways.size() == MAX_ATTEMPTS
                 ? null
-                : router.selectGateway(dispatch.request.payment().spend().partitionKey(), dispatch.gateways);
+                : router.selectPaymentGateway(dispatch.request.payment().spend(), dispatch.gateways);
         if (gateway == null) {
             return false;
         }

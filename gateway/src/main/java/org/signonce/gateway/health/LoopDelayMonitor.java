@@ -34,7 +34,7 @@ final class LoopDelayMonitor {
     /** With a lower delay, the peers are not asked. */
     private static final long MIN_COMPARED_MICROS = 3_000;
 
-    private static final int MIN_STARVED_FACTOR = 3;
+    private static final int MIN_STARVED_FACTOR = 2;
     private static final long QUERY_INTERVAL_MILLIS = 100;
     private static final long ANSWER_VALIDITY_MILLIS = 500;
 
