@@ -76,10 +76,10 @@ final class PartialOverlapScenario extends PeriodicScenario {
 
         attacker.awaitBurst(spec.burstIntervalMillis());
         List<CompletableFuture<PaymentOutcome>> outcomes = payments.stream()
-                .map(payment -> terminal.payAtGateway(payment.getPayment(), 0))
+                .map(payment ->
+                        terminal.payAtGateway(payment.getPayment(), 0).whenComplete((_, _) -> firstAnswer.countDown()))
                 .toList();
         // Once the owner's certificates settle, a gateway that has yet to collect its votes refuses every payment.
-        outcomes.forEach(outcome -> outcome.whenComplete((_, _) -> firstAnswer.countDown()));
         firstAnswer.await();
         attacker.submitToLedger(submitted);
         for (CompletableFuture<PaymentOutcome> outcome : outcomes) {
