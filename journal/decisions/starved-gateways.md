@@ -23,10 +23,12 @@ Traces of the weights and of each slow payment showed three causes.
 | Before | 5.8 / 36 (12 seeds) | 9.3 / 38 | 15.3 / 58 (6 seeds) | 121 ms |
 | A. Weight at most 35 while timers run 3 ms late and a peer has capacity | 6.5 / 58 | 5.9 / 8 | 15.2 / 36 | **137 ms** |
 | B. At most 35 from 8 ms, or 10 from 3 ms if a peer is silent; no duplicate records for a silent peer | 0.1 / 1 | 3.7 / 5 | 14.0 / 47 | 123 ms |
-| C. Like B, but a proportional decrease from 11 ms. **Chosen** | 1.1 / 5 | 5.3 / 10 | 18.9 / 48 (9 seeds) | 123 ms |
-| C, with one number for each payment and no votes for late second attempts. **Chosen** | 2.1 / 5 (9 seeds) | 8.1 / 15 | 8.2 / 15 | 122 ms |
+| C. Like B, but a proportional decrease from 11 ms | 1.1 / 5 | 5.3 / 10 | 18.9 / 48 (9 seeds) | 123 ms |
+| C, with one number for each payment and no votes for late second attempts | 2.1 / 5 (9 seeds) | 8.1 / 15 | 8.2 / 15 | 122 ms |
+| D. Only with a single loaded peer, and at three times its recent peak; terminals draw at random | 7.3 / 33 (15 seeds) | 7.1 / 15 | Not run | Not run |
+| D at twice the peak, with one number for each payment. **Chosen** | 1.4 / 9 (15 seeds) | 7.3 / 19 | Not run | Not run |
 
-The two changes of the last row were not measured apart, nor was the outbox's change. Any change of the code changes a run's random draws, so these means differ by a few taps without any cause.
+Changes that share a row were not measured apart, nor was the outbox's change. Any change of the code changes a run's random draws, so these means differ by a few taps without any cause.
 
 A gateway measures how late its heartbeat timer runs, which needs no taps and is local. It compares that with its peers through a method of its own. The heartbeats' round trips would need no method, but they include both loops and the network.
 
@@ -34,7 +36,9 @@ A gateway measures how late its heartbeat timer runs, which needs no taps and is
 
 - **A** shed payments for a delay that costs less than their detour. It also waited for a peer with capacity, which the starved gateway itself prevents.
 - **B** had the best figures here, and would have done harm on real machines. In a run with a lost site, a gateway whose host withheld only 5% had a mean wait of 3 to 6 ms and its peer 1 to 2. It still served 7,800 taps a second.
-  B would have moved nine tenths of them. `SingleStallTest` also fell to 0.982 for a killed gateway. In that run, 2 to 6% of the waits at the two slower gateways exceeded 20 ms, so C will sometimes lower their weights too. That was not measured.
+  B would have moved nine tenths of them. `SingleStallTest` also fell to 0.982 for a killed gateway. In that run, 2 to 6% of the waits at the two slower gateways exceeded 20 ms, so the chosen rule may sometimes lower their weights too. That was not measured.
+- **C** made a complete lane oscillate near its capacity, because a momentary queue at one gateway moved load to equally busy peers. At three times the capacity, the goodput fell from 0.87 to between 0.54 and 0.72, and did not recover.
+  Comparing with the peer's peak still left one of three seeds at 0.50. With D's restriction, six seeds had 0.97 to 0.99 and recovered, in another sequence of loads. In a complete lane only the taps' latency lowers a weight, as before.
 - **Not built: the ledger's receipt in place of a slow peer's copy,** as in [a group with two sites](two-site-gateway-groups.md). It would end the dependence on the starved peer, but a loaded ledger's receipts are slower than that peer.
 
 ## Vote rounds with exactly k operators
