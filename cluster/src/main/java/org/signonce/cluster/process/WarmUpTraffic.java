@@ -33,11 +33,14 @@ import org.signonce.protocol.api.gateway.PaymentRequest;
 import org.signonce.protocol.api.gateway.ReversalRequest;
 import org.signonce.protocol.api.gateway.TokenAuthority;
 import org.signonce.protocol.api.gateway.WeightedOutcomes;
+import org.signonce.protocol.api.guarantor.GuarantorMethods;
 import org.signonce.protocol.api.guarantor.VoteRequest;
 import org.signonce.protocol.api.ledger.Decision;
 import org.signonce.protocol.api.ledger.Operation;
 import org.signonce.protocol.api.ledger.SignedOperation;
+import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.SigningKey;
+import org.signonce.runtime.production.ClientNetwork;
 import org.signonce.runtime.production.NettyChannels;
 import org.signonce.runtime.production.ProductionEnvironment;
 import org.signonce.runtime.rpc.CallResult;
@@ -115,6 +118,9 @@ final class WarmUpTraffic {
     /** Asks the first operator for one batch of votes, and returns how many it gave. */
     int requestVotes(int roundSize) {
         int paymentCount = ++roundCount % ROUNDS_PER_LARGE_BATCH == 0 ? VoteRequest.MAX_PAYMENTS : roundSize;
+        if (roundCount % ROUNDS_PER_FAILURE == 0) {
+            environment.runOnLoop(this::openAndDropConnection);
+        }
         return environment.<Integer>await(callback -> {
             var round = new Round(paymentCount, callback);
             guarantors.requestVotes(
@@ -124,6 +130,17 @@ final class WarmUpTraffic {
                             .toList(),
                     TIMEOUT,
                     outcomes -> outcomes.forEach(outcome -> round.countAnswer(outcome instanceof VoteOutcome.Voted)));
+        });
+    }
+
+    /** Makes a guarantor handshake, and lose a connection with an open request, as at the restart of a gateway. */
+    private void openAndDropConnection() {
+        Endpoint guarantor =
+                network.getDeployment().listNodes(Role.GUARANTOR, 0).getFirst().toEndpoint();
+        ClientNetwork client = environment.createClientNetwork();
+        client.getNetwork().call(guarantor, GuarantorMethods.GET_FEATURE_LEVEL, Empty.INSTANCE, TIMEOUT, _ -> {
+            client.getNetwork().call(guarantor, GuarantorMethods.GET_FEATURE_LEVEL, Empty.INSTANCE, TIMEOUT, _ -> {});
+            environment.schedule(Duration.ZERO, client::closeConnections);
         });
     }
 
