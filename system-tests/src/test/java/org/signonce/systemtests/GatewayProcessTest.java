@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -51,6 +52,9 @@ class GatewayProcessTest {
             .build());
 
     private static final int DESCRIPTOR_LIMIT = 600;
+
+    /** A lane is busy from 20 taps a second. */
+    private static final int BUSY_TAP_COUNT = 40;
 
     private final NodeSpec gateway =
             CLUSTER.getDeployment().listNodes(Role.GATEWAY).getFirst();
@@ -119,6 +123,31 @@ class GatewayProcessTest {
         waitUntil("the gateway is ready", () -> fetchReadiness().equals("ok"));
         assertThat(getLogFile()).content().contains("Warmed up with");
         assertThat(probeGateway.get()).isInstanceOf(CallResult.Success.class);
+    }
+
+    @Test
+    void warmsUpWithThePaymentsOfABusyLane() throws Exception {
+        GatewayCredential credential = createCredential();
+        Wallet wallet = CLUSTER.createFundedWallet(1_000_000);
+        ProductionEnvironment client = createClient();
+        NodeSpec peer = CLUSTER.getDeployment().listNodes(Role.GATEWAY).getLast();
+
+        restartGateway("true", /* warmUpSeconds= */ 100);
+
+        waitUntil("the gateway is ready", () -> {
+            List<PaymentRequest> requests = Stream.generate(
+                            () -> PaymentRequest.ofTerminal(credential, signPayment(wallet, credential), 1, 4_000))
+                    .limit(BUSY_TAP_COUNT)
+                    .toList();
+            client.<Integer>await(callback -> new GatewayClient(client, ClusterExtension.TIMEOUT.toMillis())
+                    .submitPayments(peer.toEndpoint(), requests, (index, _) -> {
+                        if (index == 0) {
+                            callback.accept(index);
+                        }
+                    }));
+            return fetchReadiness().equals("ok");
+        });
+        assertThat(getLogFile()).content().contains("Warmed up with the lane's payments");
     }
 
     /** Replaces the cluster's process for the rest of the test. {@code shellCommand} runs in the new process first. */

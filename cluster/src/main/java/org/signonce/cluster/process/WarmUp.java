@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.signonce.cluster.Directories;
 import org.signonce.cluster.NodeLayout;
 import org.signonce.cluster.NodeSpec;
@@ -76,18 +77,22 @@ public final class WarmUp {
             return;
         }
         try {
-            if (role == Role.GATEWAY && isInBusyLane(environment)) {
+            long deadlineNanos = startNanos + TIMEOUT.toNanos();
+            BooleanSupplier usesLane = () -> role == Role.GATEWAY && isInBusyLane(environment);
+            int paymentCount = usesLane.getAsBoolean()
+                    ? 0
+                    : runPayments(
+                            role,
+                            context.getDataDirectory().resolve(DIRECTORY_NAME),
+                            PAYMENT_COUNT,
+                            () -> System.nanoTime() - deadlineNanos >= 0 || usesLane.getAsBoolean());
+            String source = paymentCount + " payments";
+            if (usesLane.getAsBoolean()) {
                 environment.setWarm(true);
-                awaitCompilation(startNanos + TIMEOUT.toNanos());
-                LOG.info("Warmed up with the lane's payments in {} ms", (System.nanoTime() - startNanos) / 1_000_000);
-                return;
+                awaitCompilation(deadlineNanos);
+                source = "the lane's payments";
             }
-            int paymentCount = runPayments(
-                    role,
-                    context.getDataDirectory().resolve(DIRECTORY_NAME),
-                    PAYMENT_COUNT,
-                    startNanos + TIMEOUT.toNanos());
-            LOG.info("Warmed up with {} payments in {} ms", paymentCount, (System.nanoTime() - startNanos) / 1_000_000);
+            LOG.info("Warmed up with {} in {} ms", source, (System.nanoTime() - startNanos) / 1_000_000);
         } catch (IOException | RuntimeException exception) {
             LOG.warn("The warm-up failed, so the node is slow until real payments have warmed it up", exception);
         } catch (InterruptedException _) {
@@ -112,6 +117,11 @@ public final class WarmUp {
     /** Returns how many payments succeeded. It uses {@code directory} for the network's files, and deletes it. */
     public static int runPayments(Role role, Path directory, int minPaymentCount, long deadlineNanos)
             throws IOException, InterruptedException {
+        return runPayments(role, directory, minPaymentCount, () -> System.nanoTime() - deadlineNanos >= 0);
+    }
+
+    private static int runPayments(Role role, Path directory, int minPaymentCount, BooleanSupplier mustStop)
+            throws IOException, InterruptedException {
         Topology topology = WarmUpNetwork.createTopology(role);
         Directories.deleteRecursively(directory);
         try (PortReservation ports = PortReservation.reserve(NodeLayout.countNodes(topology), NodeSpec.PORT_COUNT);
@@ -125,21 +135,21 @@ public final class WarmUp {
             if (isGateway) {
                 traffic.registerParties();
             }
-            while (!network.isReady() && System.nanoTime() - deadlineNanos < 0) {
+            while (!network.isReady() && !mustStop.getAsBoolean()) {
                 Thread.sleep(READY_POLL_INTERVAL_MILLIS);
             }
             int paymentCount = 0;
             int roundIndex = 0;
             int nextFaultsPaymentCount = isGateway ? minPaymentCount / FIRST_FAULTS_DIVISOR : Integer.MAX_VALUE;
             var compiler = new CompilerActivity();
-            while ((compiler.isBusy() || paymentCount < minPaymentCount) && System.nanoTime() - deadlineNanos < 0) {
+            while ((compiler.isBusy() || paymentCount < minPaymentCount) && !mustStop.getAsBoolean()) {
                 int roundSize = ROUND_SIZES.get(roundIndex++ % ROUND_SIZES.size());
                 if (paymentCount >= minPaymentCount) {
                     Thread.sleep(ROUND_INTERVAL_MILLIS);
                     roundSize = Math.min(roundSize, MAX_PACED_ROUND_SIZE);
                 }
                 paymentCount += isGateway ? traffic.submitTaps(roundSize) : traffic.requestVotes(roundSize);
-                if (paymentCount >= nextFaultsPaymentCount) {
+                if (paymentCount >= nextFaultsPaymentCount && !mustStop.getAsBoolean()) {
                     nextFaultsPaymentCount = paymentCount < minPaymentCount ? minPaymentCount : Integer.MAX_VALUE;
                     runFaults(network, traffic);
                 }

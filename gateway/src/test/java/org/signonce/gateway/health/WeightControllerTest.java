@@ -34,6 +34,18 @@ class WeightControllerTest {
         assertThat(controller.getPercent()).isEqualTo(GatewayWeight.FULL_PERCENT);
     }
 
+    @ParameterizedTest(name = "alternative of {0} ms")
+    @CsvSource({"100", "280"})
+    void weightOfAGatewayThatWasColdRisesForTenSeconds(int alternativeMillis) {
+        controller.beginSlowStart();
+        controller.updateWeight(false, alternativeMillis);
+
+        runUpdates(50, 90, alternativeMillis);
+        assertThat(controller.getPercent()).isEqualTo(WeightController.MIN_PERCENT + 50);
+        runUpdates(50, 90, alternativeMillis);
+        assertThat(controller.getPercent()).isEqualTo(GatewayWeight.FULL_PERCENT);
+    }
+
     @Test
     void oneShortStallLowersTheWeightOnce() {
         runUpdates(10, 90, 130);
