@@ -111,6 +111,8 @@ final class CompletionRound {
             if (result instanceof CallResult.Success<List<Optional<ProvenLock>>>(List<Optional<ProvenLock>> locks)) {
                 IntStream.range(0, locks.size())
                         .forEach(index -> locks.get(index).ifPresent(lock -> locksById.put(lockIds.get(index), lock)));
+            } else {
+                context.budget.recordFailedRound(committeeId);
             }
             for (int index = 0; index < items.size(); index++) {
                 addRequest(items.get(index), statuses.get(index), locksById);

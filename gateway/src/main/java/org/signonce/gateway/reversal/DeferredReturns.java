@@ -90,7 +90,7 @@ final class DeferredReturns {
         }
     }
 
-    /** Removes up to {@code maxCount} spends, and of each partition at most its limit. The partition with the oldest spend goes first. */
+    /** Removes up to {@code maxCount} spends, until each partition has reached its limit of inputs. The partition with the oldest spend goes first. */
     List<ReversedSpend> takeSpends(int maxCount, IntUnaryOperator limitsByPartition) {
         List<ReversedSpend> spends = new ArrayList<>();
         List<Integer> partitions = IntStream.range(0, queuesByPartition.size())
@@ -101,9 +101,11 @@ final class DeferredReturns {
                 .toList();
         for (int partition : partitions) {
             ArrayDeque<Entry> queue = queuesByPartition.get(partition);
-            int endCount = Math.min(maxCount, spends.size() + limitsByPartition.applyAsInt(partition));
-            while (spends.size() < endCount && !queue.isEmpty()) {
+            int freeInputCount = limitsByPartition.applyAsInt(partition);
+            while (spends.size() < maxCount && freeInputCount > 0 && !queue.isEmpty()) {
                 spends.add(ReversedSpend.CODEC.decode(networkId, removeFirst(queue).encodedSpend));
+                freeInputCount -=
+                        spends.getLast().signedSpend().spend().inputs().size();
             }
         }
         return spends;

@@ -2,14 +2,13 @@ package org.signonce.gateway.reversal;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.SignedSpend;
@@ -32,6 +31,9 @@ import org.signonce.runtime.rpc.CallResult;
 final class ReversalSubmitter {
     /** Covers a round trip of 200 ms at the full rate, and lets batches pass one whose answer is lost. */
     static final int MAX_BATCHES_IN_FLIGHT = 8;
+
+    /** Queries of amounts. Each waits for the ledger's disk and mirror, and many more would expire in its queue. */
+    private static final int MAX_QUERIES_IN_FLIGHT = 8;
 
     /** A partition is slow while a batch has waited this long for its answer. */
     private static final long SLOW_BATCH_MILLIS = 1_000;
@@ -180,21 +182,6 @@ final class ReversalSubmitter {
         });
     }
 
-    /**
-     * Passes each part of {@code batch} to {@code onAnswered} as soon as its outcomes are complete. The queries of amounts run at once,
-     * because each waits for the ledger's disk and mirror.
-     */
-    private void completeOutcomes(List<Item> batch, Consumer<List<Item>> onAnswered) {
-        Map<Boolean, List<Item>> itemsByNeed = batch.stream().collect(Collectors.partitioningBy(Item::needsDetails));
-        itemsByNeed.getOrDefault(true, List.of()).stream()
-                .gather(Gatherers.windowFixed(LedgerMethods.MAX_QUERY_ITEMS))
-                .forEach(items -> fetchDetails(items, () -> onAnswered.accept(items)));
-        List<Item> decided = itemsByNeed.getOrDefault(false, List.of());
-        if (!decided.isEmpty() || batch.isEmpty()) {
-            onAnswered.accept(decided);
-        }
-    }
-
     private void fetchDetails(List<Item> items, Runnable onFetched) {
         dependencies.ledger().getSpendDetails(listSpends(items), result -> {
             for (int index = 0; index < items.size(); index++) {
@@ -249,6 +236,8 @@ final class ReversalSubmitter {
         /** Of the batches in flight, oldest first. */
         private final ArrayDeque<Long> batchStartsMillis = new ArrayDeque<>();
 
+        private final ArrayDeque<Item> itemsAwaitingDetails = new ArrayDeque<>();
+        private int queryCount;
         private long nextBatchMillis = environment.getMonotonicMillis();
         private long responsiveUntilMillis = Long.MIN_VALUE;
         private long lastLatencyMillis;
@@ -289,6 +278,7 @@ final class ReversalSubmitter {
 
         private void recordAnswer(List<Item> items) {
             long nowMillis = environment.getMonotonicMillis();
+            items.forEach(this::recordListing);
             if (items.stream().anyMatch(item -> item.outcome.isReversed())) {
                 responsiveUntilMillis = nowMillis + RESPONSIVE_MILLIS;
                 backoff.reset();
@@ -316,28 +306,34 @@ final class ReversalSubmitter {
             return items;
         }
 
-        /** A batch is in flight until all its items have their outcomes. */
-        private final class Batch {
-            private final List<Item> items;
-            private final long startMillis;
-            private int unansweredCount;
-
-            Batch(List<Item> items, long startMillis) {
-                this.items = items;
-                this.startMillis = startMillis;
-                this.unansweredCount = items.size();
-            }
-
-            void finishItems(List<Item> answered) {
-                answered.forEach(PartitionQueue.this::recordListing);
-                unansweredCount -= answered.size();
-                if (unansweredCount == 0) {
-                    batchStartsMillis.removeFirstOccurrence(startMillis);
-                    lastLatencyMillis = environment.getMonotonicMillis() - startMillis;
-                    recordAnswer(items);
+        /** The receipt has decided the money, so no batch waits for the amounts that some answers also need. */
+        private void finishItems(List<Item> items) {
+            List<Item> answered = new ArrayList<>();
+            for (Item item : items) {
+                if (!item.needsDetails()) {
+                    answered.add(item);
+                } else if (itemsAwaitingDetails.size() < ReversalLimits.MAX_OPEN_REQUESTS) {
+                    itemsAwaitingDetails.add(item);
+                } else {
+                    item.outcome = LedgerOutcomes.UNAVAILABLE;
+                    answered.add(item);
                 }
-                finishBatch(answered);
-                scheduleBatch();
+            }
+            startQueries();
+            finishBatch(answered);
+        }
+
+        private void startQueries() {
+            while (queryCount < MAX_QUERIES_IN_FLIGHT && !itemsAwaitingDetails.isEmpty()) {
+                List<Item> items = Stream.generate(itemsAwaitingDetails::remove)
+                        .limit(Math.min(itemsAwaitingDetails.size(), LedgerMethods.MAX_QUERY_ITEMS))
+                        .toList();
+                queryCount++;
+                fetchDetails(items, () -> {
+                    queryCount--;
+                    startQueries();
+                    finishBatch(items);
+                });
             }
         }
 
@@ -351,11 +347,16 @@ final class ReversalSubmitter {
                     + Math.clamp(latencyMillis / 4, ReversalLimits.BATCH_INTERVAL.toMillis(), MAX_DELAY.toMillis());
             List<Item> items = takeBatch(nowMillis);
             batchStartsMillis.addLast(nowMillis);
-            Consumer<List<Item>> onAnswered = new Batch(items, nowMillis)::finishItems;
+            Runnable onAnswered = () -> {
+                batchStartsMillis.removeFirstOccurrence(nowMillis);
+                lastLatencyMillis = environment.getMonotonicMillis() - nowMillis;
+                recordAnswer(items);
+                finishItems(items);
+                scheduleBatch();
+            };
             boolean acceptsBatch = dependencies.ledgerUpgrade().acceptsReversalBatch(partition);
             environment.offload(
-                    () -> signOperations(items, acceptsBatch),
-                    submission -> submitOperations(submission, () -> completeOutcomes(items, onAnswered)));
+                    () -> signOperations(items, acceptsBatch), submission -> submitOperations(submission, onAnswered));
             scheduleBatch();
         }
     }

@@ -34,10 +34,11 @@ final class SpendCompleter implements CompletionRound.Listener {
     private static final Duration STEP_INTERVAL = Duration.ofMillis(200);
 
     /**
-     * The spends of one partition that may be in rounds. A saturated ledger divides its time by what callers have outstanding, so with fewer
+     * The inputs of one partition's spends that may be in rounds. Each may cost the ledger a signature and reads of its history.
+     * A saturated ledger divides its time by what callers have outstanding, so with fewer
      * returns than reversals its list would fill.
      */
-    private static final int MAX_OPEN_SPENDS = ReversalSubmitter.MAX_BATCHES_IN_FLIGHT * LedgerMethods.MAX_ITEMS;
+    private static final int MAX_OPEN_INPUTS = ReversalSubmitter.MAX_BATCHES_IN_FLIGHT * LedgerMethods.MAX_ITEMS;
 
     /** How many spends of one page are attempted while their committee has no quorum. */
     private static final int MAX_PROBES = 16;
@@ -53,7 +54,7 @@ final class SpendCompleter implements CompletionRound.Listener {
     private final ReturnTiming timing;
     private final Map<Integer, CommitteeReturns> returnsByCommittee = new TreeMap<>();
     private final DeferredReturns.SharedMemory memory = new DeferredReturns.SharedMemory();
-    private final int[] openCountsByPartition;
+    private final int[] openInputCountsByPartition;
     private boolean isScheduled;
 
     SpendCompleter(Environment environment, ReversalService.Dependencies dependencies) {
@@ -71,7 +72,7 @@ final class SpendCompleter implements CompletionRound.Listener {
         routing = ledger.getRouting();
         int partitionCount = routing.getPartitionCount();
         timing = budget.getTiming();
-        openCountsByPartition = new int[partitionCount];
+        openInputCountsByPartition = new int[partitionCount];
         IntPredicate isOwnPartition = partition -> dependencies.groups().overlapsOwnLane(partition, partitionCount);
         // The other lanes' partitions share one's polls, so that the polls and rounds of a partition do not grow with
         // the lanes.
@@ -178,7 +179,8 @@ final class SpendCompleter implements CompletionRound.Listener {
 
     @Override
     public void onFinished(CompletionRound.Item item, boolean isCompleted) {
-        openCountsByPartition[routing.getSpendPartition(item.getSpend())]--;
+        openInputCountsByPartition[routing.getSpendPartition(item.getSpend())] -=
+                item.getSpend().inputs().size();
         Reversal reversal = item.reversal();
         if (reversal == null) {
             return;
@@ -227,7 +229,7 @@ final class SpendCompleter implements CompletionRound.Listener {
     }
 
     private int countFreeSlots(int partition) {
-        return Math.max(0, MAX_OPEN_SPENDS - openCountsByPartition[partition]);
+        return Math.max(0, MAX_OPEN_INPUTS - openInputCountsByPartition[partition]);
     }
 
     private void updateBudget() {
@@ -292,7 +294,9 @@ final class SpendCompleter implements CompletionRound.Listener {
                         LinkedHashMap::new,
                         Collectors.toList()));
         itemsByRound.forEach((key, group) -> {
-            openCountsByPartition[key.partition] += group.size();
+            openInputCountsByPartition[key.partition] += group.stream()
+                    .mapToInt(item -> item.getSpend().inputs().size())
+                    .sum();
             List<List<CompletionRound.Item>> batches = group.stream()
                     .gather(Gatherers.windowFixed(ReversalLimits.BATCH_SIZE))
                     .toList();

@@ -79,6 +79,10 @@ public final class QueryService {
     private final LongPolls statusPolls;
     private final LongPolls evidencePolls;
 
+    /** Separate, so that the proofs for returns do not wait behind queries that read more history. */
+    private final QueryScheduler proofScheduler;
+
+    private final HistoryLoader proofLoader;
     private final ProofSigner signer;
 
     public QueryService(Environment environment, Partition partition, SubmissionQueue submissions) {
@@ -96,6 +100,8 @@ public final class QueryService {
         evidencePolls = new LongPolls(
                 environment, () -> partition.getView().getEvidenceFeed().getSize() - 1L);
 
+        proofScheduler = partition.createQueryScheduler();
+        proofLoader = partition.createLoader(proofScheduler);
         signer = new ProofSigner(environment);
     }
 
@@ -288,13 +294,14 @@ public final class QueryService {
     private <Q, R> void serveSigned(
             Method<Q, R> method, ToIntFunction<Q> signatureCounter, Function<Q, CallResult<Supplier<R>>> query) {
         environment.getNetwork().register(method, (caller, request, responder) -> {
-            AsyncQuery<Q, R> signedQuery = (_, reply) -> loader.query(
+            AsyncQuery<Q, R> signedQuery = (_, reply) -> proofLoader.query(
                     () -> query.apply(request),
                     CallResult.forwardFailure(
                             reply,
                             answer -> signer.signAnswer(caller, signatureCounter.applyAsInt(request), answer, reply)));
             if (partition.admit(responder)) {
-                scheduleQuery(caller, signedQuery, request, responder);
+                proofScheduler.submitQuery(
+                        caller, responder, onFinished -> runQuery(signedQuery, request, responder, onFinished));
             }
         });
     }

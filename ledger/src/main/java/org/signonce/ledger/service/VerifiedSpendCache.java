@@ -15,8 +15,8 @@ import org.signonce.protocol.crypto.NetworkId;
 final class VerifiedSpendCache {
     private static final Domain DOMAIN = new Domain("ledger/spend-cache");
 
-    /** An entry is a word of the ID, which rejects other spends without hashing, and a fingerprint of the ID and signature. 4 MiB in all. */
-    private static final int ENTRY_COUNT = 1 << 18;
+    /** An entry is a word of the ID, which rejects other spends without hashing, and a fingerprint of the ID and signature. 8 MiB in all. */
+    private static final int ENTRY_COUNT = 1 << 19;
 
     /** Secret, so that nobody can search for a forged signature with the fingerprint of a valid one. It affects no result. */
     private static final long SALT = new SecureRandom().nextLong();

@@ -134,7 +134,7 @@ final class Prefetcher {
             boolean readsHistory = spend.isHold()
                     || (isLockShared && (unlistedRows.contains(firstRow) || mayGainAnnotations(firstRow)));
             for (Input input : spend.inputs()) {
-                readsHistory |= mayHaveRecords(rows[inputIndex++], input);
+                readsHistory |= mayHaveRecords(rows[inputIndex++], spend, input);
             }
             if (readsHistory) {
                 lookups.add(() -> prefetchDecisions(spend, isLockShared));
@@ -143,9 +143,16 @@ final class Prefetcher {
         return lookups;
     }
 
-    /** Returns false if the history has nothing about a spend of {@code input} that memory lacks, as for nearly every tap and return. */
-    private boolean mayHaveRecords(int row, Input input) {
-        return data.locks().mayHaveStoredAnnotation(row, input) || data.locks().overlapsSpentCoins(row, input);
+    /**
+     * Returns false if the history has nothing about {@code input} of {@code spend} that memory lacks, as for nearly every tap and return. Only
+     * the first input locates an annotation, and the list holds that of a listed spend.
+     */
+    private boolean mayHaveRecords(int row, Spend spend, Input input) {
+        return row == RowIndex.NO_ROW
+                || data.locks().overlapsSpentCoins(row, input)
+                || (data.locks().mayHaveStoredAnnotation(row, input)
+                        && input.equals(spend.inputs().getFirst())
+                        && data.voidedSpends().findEntry(spend.id()) == null);
     }
 
     /** Returns whether the annotation of an earlier item can make a later one look up its own, although its coins are unspent. */
@@ -231,8 +238,8 @@ final class Prefetcher {
         }
 
         /** Returns whether {@code input} only consumes its coins: nothing overlaps it, and its spend has no stored annotation. */
-        boolean addInput(Input input) {
-            boolean isRegular = !mayHaveRecords(row, input)
+        boolean addInput(Spend spend, Input input) {
+            boolean isRegular = !mayHaveRecords(row, spend, input)
                     && (input.offset() >= coins.getHighestEnd()
                             || !(coins.overlaps(input.offset(), input.end()) || mayGainAnnotations(row)));
             if (isRegular && input.offset() < Math.max(data.locks().getSpentEnd(row), coins.getHighestEnd())) {
@@ -251,7 +258,7 @@ final class Prefetcher {
                 return;
             }
             lookups.add(() -> spends.prefetchAppends(cursor, inputCount));
-            gapOffsets.forEach(offset -> lookups.add(() -> spends.prefetchInsertion(cursor, offset)));
+            gapOffsets.forEach(offset -> lookups.add(() -> spends.prefetchInsertion(cursor, offset, inputCount)));
         }
     }
 
@@ -298,7 +305,7 @@ final class Prefetcher {
                     } else {
                         sharedLocks.add(input.lockId().word0());
                     }
-                    if (!use.addInput(input)) {
+                    if (!use.addInput(arrival.getSpend(), input)) {
                         irregularIndexes.set(arrival.index());
                     }
                 }

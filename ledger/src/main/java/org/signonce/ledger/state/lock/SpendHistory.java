@@ -202,16 +202,20 @@ public final class SpendHistory {
         return offset >= cursor.lastLeaf().start() && cursor.lastLeaf().rangeCount() + rangeCount <= LEAF_CAPACITY;
     }
 
-    /** Loads what {@link #add} reads for a range at {@code offset}, whichever other ranges are added first. */
-    public void prefetchInsertion(Cursor cursor, long offset) {
+    /** Loads what {@link #add} reads for a range at {@code offset}, which is one of at most {@code rangeCount} that are added in any order. */
+    public void prefetchInsertion(Cursor cursor, long offset, int rangeCount) {
         history.lookUp(source -> {
-            if (cursor.rootPointer() != HistoryFile.NULL_POINTER) {
+            // Only the split of a leaf reads its ranges, and only that of the last one the path to its predecessor.
+            if (cursor.rootPointer() != HistoryFile.NULL_POINTER
+                    && cursor.lastLeaf().rangeCount() + rangeCount > LEAF_CAPACITY) {
                 findLeaf(source, cursor.rootPointer(), Long.MAX_VALUE);
             }
             Subtree leaf = offset < cursor.lastLeaf().start()
                     ? findLeaf(source, cursor.rootPointer(), offset)
                     : cursor.lastLeaf();
-            visitLeaf(source::readBlob, leaf, _ -> true);
+            if (leaf.rangeCount() + rangeCount > LEAF_CAPACITY) {
+                visitLeaf(source::readBlob, leaf, _ -> true);
+            }
             return leaf;
         });
     }

@@ -296,7 +296,8 @@ public final class SpendRecords {
         if (isFirst && isRightmost(lock, range)) {
             spendHistory.prefetchAppends(lock.historyCursor(), 1);
         } else if (!isFirst || !SpendHistory.fitsLastLeaf(lock.historyCursor(), range.offset(), 1)) {
-            spendHistory.prefetchInsertion(lock.historyCursor(), range.offset());
+            spendHistory.prefetchInsertion(
+                    lock.historyCursor(), range.offset(), isFirst ? 1 : SpendHistory.LEAF_CAPACITY);
         }
     }
 
@@ -305,9 +306,9 @@ public final class SpendRecords {
         spendHistory.prefetchAppends(cursor, rangeCount);
     }
 
-    /** Loads what consuming a range at {@code offset} reads, whichever other ranges of its lock are consumed first. */
-    public void prefetchInsertion(SpendHistory.Cursor cursor, long offset) {
-        spendHistory.prefetchInsertion(cursor, offset);
+    /** Loads what consuming a range at {@code offset} reads, which is one of {@code rangeCount} ranges of its lock that are consumed in any order. */
+    public void prefetchInsertion(SpendHistory.Cursor cursor, long offset, int rangeCount) {
+        spendHistory.prefetchInsertion(cursor, offset, rangeCount);
     }
 
     /** Loads what consuming {@code ranges} in any order reads. */

@@ -71,6 +71,35 @@ class SpendHistoryTest {
                 .isBetween(1, MAX_READS_PER_LOOKUP);
     }
 
+    /** An insertion reads a leaf only to split it, which about one in eight does. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ascending", "descending", "shuffled", "two streams"})
+    void prefetchLoadsWhatTheInsertionReadsAndFewLeaves(String order) {
+        HistoryFixture fixture = new HistoryFixture();
+        SpendHistory spends = new SpendHistory(networkId, fixture.history);
+        List<SpendHistory.Cursor> cursors = new ArrayList<>(List.of(new SpendHistory.Cursor(
+                new SpendHistory.Subtree(0, HistoryFile.NULL_POINTER, 0), HistoryFile.NULL_POINTER)));
+        int highestIndex = -1;
+        long totalReadCount = 0;
+
+        for (int index : arrangeIndexes(order)) {
+            SpendHistory.Cursor cursor = cursors.getLast();
+            boolean isRightmost = index > highestIndex;
+            var range = new SpendHistory.SpentRange(
+                    Hash.ZERO, index, 1, new Decision(Outcome.SETTLED, 1), 1, 0, MemberSet.EMPTY);
+            int readCount = fixture.countReads(() -> spends.prefetchInsertion(cursor, index, 1));
+            assertThat(fixture.countReads(() -> {
+                        spends.prefetchInsertion(cursor, index, 1);
+                        cursors.add(spends.add(cursor, range, isRightmost));
+                    }))
+                    .isEqualTo(readCount);
+            totalReadCount += readCount;
+            highestIndex = Math.max(highestIndex, index);
+        }
+
+        assertThat(totalReadCount).isLessThan(5L * RANGE_COUNT);
+    }
+
     private List<Integer> arrangeIndexes(String order) {
         List<Integer> indexes =
                 new ArrayList<>(IntStream.range(0, RANGE_COUNT).boxed().toList());
