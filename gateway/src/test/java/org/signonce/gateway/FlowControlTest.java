@@ -56,11 +56,7 @@ class FlowControlTest {
         Interval recovered = fleet.runLoad(NORMAL_LOAD, 2);
         fleet.runLoad(0, 1);
 
-        double successRatio = recovered.getSuccessRatio();
-        assertThat(successRatio).isGreaterThanOrEqualTo(0.9899);
-        expectFailure(
-                "over 1% of the taps still fail two seconds after all gateways have paused",
-                () -> assertThat(successRatio).isGreaterThanOrEqualTo(0.99));
+        assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99);
     }
 
     /** The goodput varies by a tenth with the state at the overload's onset, so one run can meet the target by chance. */

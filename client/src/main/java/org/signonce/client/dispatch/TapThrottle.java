@@ -48,7 +48,7 @@ public final class TapThrottle implements GatewayClient.AdviceFollower {
      * Runs {@code renewal} once the present advice is due for one, unless newer advice arrives first. A terminal that refuses its taps gets no
      * replies, and would otherwise learn late that the overload has ended.
      */
-    void scheduleRenewal(Runnable renewal) {
+    public void scheduleRenewal(Runnable renewal) {
         if (renewalTimer == null) {
             long delayMillis = Math.max(0, renewalMillis - environment.getMonotonicMillis());
             renewalTimer = environment.schedule(Duration.ofMillis(delayMillis), renewal);

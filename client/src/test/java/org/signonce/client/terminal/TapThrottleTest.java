@@ -2,8 +2,12 @@ package org.signonce.client.terminal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.signonce.client.dispatch.TapThrottle;
 import org.signonce.protocol.api.gateway.AdvisedOutcomes;
 
@@ -33,5 +37,25 @@ class TapThrottleTest {
         throttle.recordAdvice(AdvisedOutcomes.ADMIT_ALL);
 
         assertThat(Stream.generate(throttle::tryAdmit).limit(1_000)).containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 0, 500", "5, 4000, 1400", "10, 4000, 1000", "50, 4000, 500"})
+    void renewsLowAdviceLessOftenOnceItHasLasted(int percent, int durationMillis, long expectedMillis) {
+        throttle.recordOverload();
+        throttle.recordAdvice(percent);
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 1_000) {
+            fixture.runMillis(1_000);
+            throttle.recordAdvice(percent);
+        }
+        long startMillis = fixture.environment.getMonotonicMillis();
+        List<Long> agesMillis = new ArrayList<>();
+
+        for (int count = 0; count < 19; count++) {
+            throttle.scheduleRenewal(() -> agesMillis.add(fixture.environment.getMonotonicMillis() - startMillis));
+            fixture.runMillis(100);
+        }
+
+        assertThat(agesMillis).containsExactly(expectedMillis);
     }
 }

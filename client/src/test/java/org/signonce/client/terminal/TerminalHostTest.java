@@ -348,6 +348,18 @@ class TerminalHostTest {
     }
 
     @Test
+    void repeatsAReversalThatEveryGatewayRefusesForOverloadOnlyOnceInEachInterval() {
+        gateways.paymentOutcome = PaymentOutcome.ofRefusal(RefusalCode.OVERLOADED);
+        gateways.reversalOutcome = SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED);
+        tapOnce();
+
+        simulation.runFor(Duration.ofSeconds(600));
+
+        // The mean interval is 3.75 s. Each third request follows the first refusal of a series, after 1.5 s.
+        assertThat(gateways.reversals).hasSizeBetween(180, 220);
+    }
+
+    @Test
     void refusesWithoutAnIntentWhenTooManyReversalsArePending() {
         config = new TerminalConfig(null, true, 0, 2, 0, 0);
         restartAfterPowerLoss();

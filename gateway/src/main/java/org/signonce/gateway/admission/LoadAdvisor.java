@@ -33,8 +33,13 @@ final class LoadAdvisor {
     /** A stall and the shoppers' retries after it cause failures for fewer periods than this, and advice would prolong them. */
     private static final int STALL_ONSET_PERIODS = 25;
 
-    /** In a stall, the throughput falls below this share of the usual demand before payments fail. */
-    private static final double STALL_SHARE = 0.2;
+    private static final long STALL_MEMORY_MILLIS = 2 * STALL_ONSET_PERIODS * PERIOD_MILLIS;
+
+    /** In a stall, the throughput falls below this share of the usual demand before payments fail. A growing queue lowers it less. */
+    private static final double STALL_SHARE = 0.05;
+
+    /** Replaces that share for a period that a pause of this process has lengthened, and which so includes earlier acceptances. */
+    private static final double PAUSE_SHARE = 0.3;
 
     /** This many periods of advice without an acceptance are an outage. */
     private static final int MIN_OUTAGE_PERIODS = 10;
@@ -58,15 +63,6 @@ final class LoadAdvisor {
 
     /** From this queueing delay the throughput is the capacity. The advice steers towards it, and so fails no payment. */
     private static final double TARGET_DELAY_MILLIS = 50;
-
-    /**
-     * The target while the throughput is below the one that this gateway has just carried, and the demand has not surged. The delay is then
-     * probably that of other work on the machine, such as a compiler, which fewer taps would not remove.
-     */
-    private static final double RECOVERY_TARGET_DELAY_MILLIS = 120;
-
-    /** Advice that lasts longer shows that the capacity has really fallen. */
-    private static final long MAX_RECOVERY_MILLIS = 20_000;
 
     /** An excess that outlasts this many periods of advice is not the load's. It then joins the base delay, a step in each period. */
     private static final int MAX_DRAIN_PERIODS = 15;
@@ -131,7 +127,7 @@ final class LoadAdvisor {
     private double saturatedThroughput;
 
     private int surgePeriodCount;
-    private long lastStallMillis;
+    private long stallEffectsUntilMillis = Long.MIN_VALUE;
     private long adviceStartMillis;
     private long saturatedUntilMillis = Long.MIN_VALUE;
     private long outageTimeoutsUntilMillis = Long.MIN_VALUE;
@@ -200,17 +196,18 @@ final class LoadAdvisor {
             double scale = (double) PERIOD_MILLIS / (nowMillis - periodStartMillis);
             int validCount = share < 1 ? Math.max(countedTerminals.size(), arrivalCount - ignoredCount) : arrivalCount;
             double periodDemand = scale * validCount * inverseShareSum / countedTerminals.size();
-            if (failingPeriodCount == 0 && scale * acceptedCount < STALL_SHARE * usualDemand) {
-                lastStallMillis = nowMillis;
+            double stallShare = nowMillis - periodStartMillis > 2 * PERIOD_MILLIS ? PAUSE_SHARE : STALL_SHARE;
+            if (failingPeriodCount == 0 && scale * acceptedCount < stallShare * usualDemand) {
+                stallEffectsUntilMillis = nowMillis + STALL_MEMORY_MILLIS;
             }
             boolean hasDemandDropped = share < 1 && periodDemand < DROP_SHARE * demand;
             demand += (hasDemandDropped ? DROP_GAIN : GAIN) * (periodDemand - demand);
             throughput += GAIN * (scale * acceptedCount - throughput);
             updateShare(nowMillis, queueingDelayMillis);
-        } else {
+        } else if (periodStartMillis != Long.MIN_VALUE) {
             // After a pause of this process, terminals also hedge the taps that its backlog makes it refuse.
             usualDemand *= 2;
-            lastStallMillis = nowMillis;
+            stallEffectsUntilMillis = nowMillis + STALL_MEMORY_MILLIS;
             share = 1;
             failingPeriodCount = 0;
         }
@@ -236,7 +233,7 @@ final class LoadAdvisor {
         boolean isFailing = failedCount > 1 + NEGLIGIBLE_FAILURE_RATIO * acceptedCount;
         // An overload has single periods without failures.
         failingPeriodCount = Math.clamp(failingPeriodCount + (isFailing ? 1 : -1), 0, STALL_ONSET_PERIODS);
-        boolean followsStall = nowMillis - lastStallMillis < 2 * STALL_ONSET_PERIODS * PERIOD_MILLIS;
+        boolean followsStall = nowMillis < stallEffectsUntilMillis;
         boolean lacksCapacity = demand > SURGE_FACTOR * usualDemand
                 || failingPeriodCount >= (followsStall ? STALL_ONSET_PERIODS : ONSET_PERIODS);
         surgePeriodCount = queueingDelayMillis > SURGE_DELAY_MILLIS ? surgePeriodCount + 1 : 0;
@@ -264,11 +261,7 @@ final class LoadAdvisor {
         baseDelayMillis = Math.min(
                 queueingDelayMillis,
                 baseDelayMillis + (excessPeriodCount > MAX_DRAIN_PERIODS ? BASE_DELAY_STEP_MILLIS : 0));
-        boolean isRecovering = throughput < usualDemand
-                && demand <= SURGE_FACTOR * usualDemand
-                && periodStartMillis - adviceStartMillis < MAX_RECOVERY_MILLIS;
-        double targetDelayMillis = isRecovering ? RECOVERY_TARGET_DELAY_MILLIS : TARGET_DELAY_MILLIS;
-        double excessDelayMillis = queueingDelayMillis - baseDelayMillis - targetDelayMillis;
+        double excessDelayMillis = queueingDelayMillis - baseDelayMillis - TARGET_DELAY_MILLIS;
         excessPeriodCount = !isFailing && excessDelayMillis > 0 ? excessPeriodCount + 1 : 0;
         boolean isCalm = !isFailing && excessDelayMillis <= 0 && demand <= SURGE_FACTOR * usualDemand;
         leadRatio = isCalm ? Math.min(MAX_LEAD_RATIO, leadRatio + LEAD_STEP) : 0;
@@ -284,7 +277,7 @@ final class LoadAdvisor {
             targetCount =
                     (isFailing ? throughput : capacity) * (1 - Math.clamp(excessDelayMillis / DRAIN_MILLIS, 0, 0.5));
         } else {
-            double headroom = Math.min(1, -excessDelayMillis / targetDelayMillis);
+            double headroom = Math.min(1, -excessDelayMillis / TARGET_DELAY_MILLIS);
             // As in CUBIC (RFC 9438): the probe's lead becomes an overload for as long as the terminals lag.
             double minProbingShare = throughput > NEAR_SATURATION_FACTOR * saturatedThroughput
                     ? MIN_PROBING_SHARE

@@ -192,7 +192,7 @@ public final class ReversalService {
             if ((isSubmitted && !submitter.tryAdmit(spend, nowMillis))
                     || !openRequests.tryAcquire(
                             client, index < MIN_ADMITTED_COUNT ? limit : Math.min(limit, windowSize))) {
-                if (goal != Reversal.Goal.COMPLETION) {
+                if (goal != Reversal.Goal.COMPLETION && windowSize >= limit) {
                     dependencies.budget.recordRefusedReversal();
                 }
                 setOutcome(index, SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED));

@@ -61,4 +61,57 @@ class AdmissionControlTest {
         }
         assertThat(admission.isCongested()).isTrue();
     }
+
+    /** A real clock can tick between the caller's reading and the creation of the committee's load. */
+    @Test
+    void advisesAlthoughTheFirstRequestPrecedesItsCommitteesLoad() {
+        Permit first = fixture.createPermit(fixture.createMerchant(), 0, 300);
+        fixture.runMillis(1);
+        admission.tryAdmit(first, fixture.getNowMillis() - 1);
+
+        runArrivals(4_000, /* waitMillis= */ 200);
+
+        assertThat(admission.getAdmitPercent()).isLessThan(20);
+    }
+
+    @Test
+    void advisesWhileRequestsKeepWaitingForLongerThanTheirDeadline() {
+        runArrivals(2_000, /* waitMillis= */ 500);
+
+        assertThat(admission.getAdmitPercent()).isLessThan(20);
+    }
+
+    @Test
+    void backlogOfAPauseCausesNoAdvice() {
+        fixture.runMillis(5_000);
+
+        runArrivals(2_000, /* waitMillis= */ 3_000);
+
+        assertThat(admission.getAdmitPercent()).isEqualTo(100);
+    }
+
+    @Test
+    void reversalsYieldOnlyWhileTheEventLoopIsSaturated() {
+        runArrivals(500, /* waitMillis= */ 1);
+        assertThat(admission.computeReversalLimit(1_000, 0)).isEqualTo(ReversalWindow.MAX_SIZE);
+
+        runArrivals(500, /* waitMillis= */ 30);
+        assertThat(admission.computeReversalLimit(1_000, 0)).isEqualTo(500);
+        runArrivals(500, /* waitMillis= */ 30);
+        assertThat(admission.computeReversalLimit(500, 0)).isEqualTo(250);
+
+        fixture.runMillis(5_000);
+        assertThat(admission.computeReversalLimit(0, 0)).isEqualTo(ReversalWindow.MAX_SIZE);
+    }
+
+    /** Each request is another terminal's, and has waited for {@code waitMillis}. */
+    private void runArrivals(int durationMillis, int waitMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 5) {
+            long arrivalMillis = fixture.getNowMillis() - waitMillis;
+            Permit template = fixture.createPermit(fixture.createMerchant(), 0, 300);
+            admission.tryAdmit(
+                    new Permit(template.request, 0, 100, arrivalMillis, arrivalMillis + 300), fixture.getNowMillis());
+            fixture.runMillis(5);
+        }
+    }
 }

@@ -189,10 +189,37 @@ class CommitteeLoadTest {
                 .isEqualTo(1_000L * expectedMillis);
     }
 
+    /** After the loss of a site the fastest round takes 70 ms, not 25, and two of three wait for a slow operator. */
+    @Test
+    void longerDistanceIsNoQueue() {
+        runBatch(100, 25);
+        List<List<Permit>> batches = new ArrayList<>();
+        int[] ages = {7, 12, 16};
+        for (int index = 0; index < 400; index++) {
+            batches.add(
+                    selectPayments(createPermits(50, index < 200 ? 300 : 190)).started());
+            fixture.runMillis(10);
+            for (int offset = 0; offset < ages.length; offset++) {
+                int batchIndex = index + 1 - ages[offset];
+                if (batchIndex >= 0 && batchIndex % ages.length == offset) {
+                    finishPayments(batches.get(batchIndex));
+                }
+            }
+        }
+
+        assertThat(batches.subList(200, 400)).allMatch(batch -> batch.size() == 50);
+        assertThat(load.getQueueingDelayMillis(fixture.getNowMillis())).isZero();
+        assertThat(load.computeBatchIntervalMicros(36, fixture.getNowMillis())).isEqualTo(20_000);
+    }
+
     private void runBatch(int paymentCount, int latencyMillis) {
         List<Permit> started = selectPayments(createPermits(paymentCount, 300)).started();
         fixture.runMillis(latencyMillis);
-        for (Permit permit : started) {
+        finishPayments(started);
+    }
+
+    private void finishPayments(List<Permit> permits) {
+        for (Permit permit : permits) {
             load.recordQuorum(permit, fixture.getNowMillis());
             load.finishPayment(permit, fixture.getNowMillis());
         }

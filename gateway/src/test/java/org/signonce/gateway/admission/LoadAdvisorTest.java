@@ -149,6 +149,20 @@ class LoadAdvisorTest {
         assertThat(periodCount).isLessThan(30);
     }
 
+    /** The refused shoppers' retries double the demand, and the terminals follow the advice 0.4 s late. */
+    @Test
+    void adviceOfAStallEndsWithinASecondAndAHalf() {
+        lagPeriods = 4;
+        capacity = CAPACITY / 10;
+        runPeriods(35, 2 * USUAL_RATE);
+        assertThat(advisor.getAdmitPercent()).isLessThan(20);
+
+        capacity = 2 * CAPACITY;
+        runPeriods(15, 2 * USUAL_RATE);
+
+        assertThat(advisor.getAdmitPercent()).isEqualTo(100);
+    }
+
     /** A terminal follows the advice only after one of its own taps has failed, so most take every tap. */
     @Test
     void adviceThatFewTerminalsFollowEndsWithTheQueue() {

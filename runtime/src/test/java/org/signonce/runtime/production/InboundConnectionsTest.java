@@ -66,6 +66,22 @@ class InboundConnectionsTest {
     }
 
     @Test
+    void leavesNewConnectionsInTheKernelWhileEightAwaitTheirThread() throws Exception {
+        var resumption = new CompletableFuture<Void>();
+        ioThread.execute(resumption::join);
+
+        for (int count = 0; count < 12; count++) {
+            connect("127.0.0.1");
+            acceptThread.schedule(() -> {}, 2, TimeUnit.MILLISECONDS).get();
+        }
+        boolean isAccepting = server.config().isAutoRead();
+        resumption.complete(null);
+
+        assertThat(isAccepting).isFalse();
+        assertThat(sockets.getLast().getInputStream().read()).isEqualTo(GREETING);
+    }
+
+    @Test
     void evictsConnectionsOfTheAddressThatHasTheMost() throws Exception {
         assertThat(connect("127.0.0.2").getInputStream().read()).isEqualTo(GREETING);
 
