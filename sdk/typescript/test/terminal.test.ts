@@ -344,11 +344,12 @@ test("a failed attempt of an accepted tap does not start throttling", async (con
 test("a gateway at which every payment times out neither ends hedging nor throttles taps", async (context) => {
   let nowMillis = 0;
   context.mock.method(performance, "now", () => nowMillis);
-  const replies: (() => unknown)[] = [];
+  const replies: (() => Promise<{ outcomes: unknown[] }> | { outcomes: unknown[] })[] = [];
   const { terminal } = await openTerminal(
     context,
     {
-      [SUBMIT]: () => [OVERLOADED],
+      // The first accepted hedge ends the overload, after which the terminal asks for no advice.
+      [SUBMIT]: async () => (await replies.shift()?.())?.outcomes ?? [OVERLOADED],
       [SUBMIT_WITH_ADVICE]: () => replies.shift()?.(),
     },
     createDirectory(),

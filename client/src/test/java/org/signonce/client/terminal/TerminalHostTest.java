@@ -353,7 +353,7 @@ class TerminalHostTest {
         gateways.reversalOutcome = SettlementOutcome.ofRefusal(RefusalCode.OVERLOADED);
         tapOnce();
 
-        simulation.runFor(Duration.ofSeconds(600));
+        simulation.runFor(Duration.ofMinutes(10));
 
         // The mean interval is 3.75 s. Each third request follows the first refusal of a series, after 1.5 s.
         assertThat(gateways.reversals).hasSizeBetween(180, 220);
