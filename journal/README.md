@@ -55,6 +55,7 @@ and mark the entries that it supersedes.
 - [Routing payments to gateways](decisions/gateway-routing.md). **Superseded** by [Lanes](decisions/lanes.md)
 - [The gateway's own validation](decisions/gateway-validation.md)
 - [What a gateway knows after a restart](decisions/group-state.md)
+- [A guarantor's event loop waits for memory](decisions/guarantor-cache-misses.md)
 - [What a commit costs, and how requests share one](decisions/guarantor-commits.md)
 - [Replication and reconfiguration of a shard](decisions/guarantor-replication.md)
 - [The guarantor's store: an in-memory table over a log](decisions/guarantor-store.md)
@@ -118,6 +119,7 @@ and mark the entries that it supersedes.
 - [Small locks and closed locks](decisions/small-and-closed-locks.md)
 - [A failover and a restart with 40 million locks](decisions/standby-copies.md)
 - [A guarantor's background work yields to votes](decisions/background-work.md)
+- [Starved gateways, and the gateways' side of a lost site](decisions/starved-gateways.md)
 - [What a terminal logs](decisions/terminal-intent-log.md)
 - [Terminals choose the home of a payment ID](decisions/terminals-choose-a-home.md)
 - [Test tiers](decisions/test-tiers.md)
@@ -158,6 +160,7 @@ and mark the entries that it supersedes.
 - [Two revocations destroyed an operator](bugs/bug-revocations-destroy-an-operator.md)
 - [A revoked API key worked again, stayed valid, or kept its streams](bugs/bug-revoked-api-keys.md)
 - [A busy gateway throttled reversals although every payment succeeded](bugs/busy-gateway-throttles-reversals.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
+- [A captured hold had the wrong date and tip](bugs/captured-hold-in-lists-and-reports.md)
 - [Accepted payments of gateways that are cut off from the ledger](bugs/certificates-of-cut-off-gateways.md)
 - [A crash during the seal's fsync left a tap paid](bugs/charged-during-the-seal-fsync.md)
 - [A tap was charged although `submit` threw](bugs/charged-without-acceptance.md)
@@ -185,7 +188,9 @@ and mark the entries that it supersedes.
 - [A tap was charged although `submit` or `defer` threw](bugs/failed-write-hid-a-durable-tap.md)
 - [A failover with millions of locks takes longer than 5 s](bugs/failover-waits-for-a-full-copy.md). **Superseded** by [A failover and a restart with 40 million locks](decisions/standby-copies.md)
 - [A conviction split a half-upgraded gateway group](bugs/false-statement-splits-mixed-group.md)
+- [The event feed refused its own cursor](bugs/feed-refused-its-own-cursor.md)
 - [The acquirer's feed and the webhooks skipped a new merchant's relayed payment](bugs/feed-skipped-relayed-payment.md)
+- [Two faults in containers: an absolute host name, and an early SIGTERM](bugs/final-dot-and-early-sigterm.md)
 - [A final refusal of a payment that settles](bugs/final-refusal-of-an-open-attempt.md)
 - [Tests that failed at random](bugs/flaky-tests.md)
 - [A lock of another committee kept an operator from closing locks](bugs/foreign-locks.md)
@@ -229,6 +234,7 @@ and mark the entries that it supersedes.
 - [A lookup showed the shopper's spend before the tap had reached a gateway](bugs/lookups-need-the-merchants-word.md)
 - [TypeScript merges left under half of the balance spendable](bugs/merge-left-under-half.md)
 - [Wallets took the ledger's merged gaps for consumed coins](bugs/merged-gaps-counted-as-consumed.md)
+- [One alert was missing, and one was false](bugs/missing-and-false-alerts.md)
 - [A new committee's lock was proven before gateways knew the committee](bugs/new-committee-proven-early.md)
 - [A new disk gave a payment ID to the losing spend](bugs/new-disk-adopts-losing-spend.md). **Superseded in part** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [A new disk knew no announcements during a ledger outage](bugs/new-disk-misses-announcements.md)
@@ -245,9 +251,11 @@ and mark the entries that it supersedes.
 - [`owner show` reported empty locks that held money](bugs/owner-status-omits-partition.md)
 - [Padded certificates crashed the ledger, stopped evidence and starved reversals](bugs/padded-certificates.md)
 - [The pages gave false causes, and a history that did not add up](bugs/pages-give-true-causes.md)
+- [Programs read one passphrase differently](bugs/passphrases-differed-between-programs.md)
 - [A gateway's pause delayed reversals without an overload](bugs/pause-delayed-reversals.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
 - [One payment ID was charged twice](bugs/payment-id-charged-twice.md). **Superseded** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [`sendAll` with a changed list paid a recipient twice](bugs/payout-list-changed-under-one-id.md)
+- [A report showed a payout without its ID](bugs/payout-without-its-id.md)
 - [A pending spend was charged beside another of its payment ID](bugs/pending-spend-charged-after-crash.md). **Superseded** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [Private data reached former operators, other committees and strangers](bugs/private-data-in-refusals.md)
 - [One client's queries starved the others](bugs/queries-starve-other-clients.md)
@@ -290,6 +298,7 @@ and mark the entries that it supersedes.
 - [A restored wallet signed a paid invoice again](bugs/restored-wallet-paid-an-invoice-again.md)
 - [A restored wallet paid a request ID again](bugs/restored-wallet-repeats-transfer.md)
 - [A frozen or recovered key kept paying](bugs/restricted-key-kept-paying.md)
+- [A resumed replacement of the CA wrote its key in plain text](bugs/resumed-ca-replacement-decrypted-the-key.md)
 - [`operator retire` failed for good after one refusal](bugs/retire-after-a-refusal.md)
 - [An accepted or valid payment got a final refusal](bugs/retry-gets-final-refusal.md)
 - [Another group refused the retry of a paid payment](bugs/retry-refused-at-another-group.md). **Superseded** by [One home for each payment ID](decisions/payment-id-homes.md)
@@ -310,6 +319,7 @@ and mark the entries that it supersedes.
 - [A Java gate whose clock was two years slow connected to nothing](bugs/slow-clock-fails-tls.md)
 - [Gateways recovered slowly from a backlog](bugs/slow-recovery-from-a-backlog.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
 - [An outage of one partition filled another's disk for good](bugs/stalled-batch-filled-the-disk.md)
+- [A starved gateway stalled a lane that had lost a site](bugs/starved-survivor-stalls-its-lane.md)
 - [A stopped cluster lost its ports](bugs/stopped-cluster-loses-its-ports.md)
 - [Keys without money kept an acquirer from creating merchants](bugs/strangers-used-up-the-merchant-accounts.md)
 - [Timeouts did not shrink the window of submissions](bugs/submission-window-after-timeouts.md)
@@ -323,6 +333,7 @@ and mark the entries that it supersedes.
 - [The till page refunded by a double tap, and showed the wrong outcome](bugs/till-shows-wrong-outcome.md)
 - [One operator raised the hedge delay to the taps' deadline](bugs/timed-votes-raised-the-hedge-delay.md)
 - [Two gateways needed the ledger for every payment](bugs/two-gateways-need-the-ledger.md). **Superseded** by [One home for each payment ID](decisions/payment-id-homes.md)
+- [The TypeScript terminal ignored weights and hedged without limit](bugs/typescript-terminal-ignored-weights.md)
 - [One undecided certificate filled the outbox](bugs/undecided-certificate-fills-outbox.md)
 - [An unfrozen wallet paid from a recalled lock](bugs/unfrozen-wallet-paid-from-recalled-lock.md)
 - [A failover retried one unreachable source for ever](bugs/unreachable-copy-source.md)
@@ -332,6 +343,7 @@ and mark the entries that it supersedes.
 - [One owner displaced other owners' unsettled records](bugs/unsettled-record-budget.md)
 - [The upgrade test counted returned coins twice](bugs/upgrade-test-counted-returns-twice.md)
 - [An outage of the quorum exhausted a primary's heap](bugs/voided-spends-exhausted-the-heap.md)
+- [Vote rounds asked a lost site, and waited for replaced primaries](bugs/vote-rounds-asked-a-lost-site.md)
 - [A shard voted for settled coins during a catch-up](bugs/votes-during-catch-up.md)
 - [An older copy of a wallet paid a request ID again](bugs/wallet-copy-repeats-transfer.md). **Superseded in part** by [A wallet reads its key's transfers once after each opening](decisions/wallet-reads-transfers-after-opening.md) and by [The ledger decides which spend pays a request ID](decisions/ledger-registers-transfers.md)
 - [Wallet histories lacked or invented rows](bugs/wallet-history-rows.md)
@@ -344,6 +356,7 @@ and mark the entries that it supersedes.
 - [Wallets stopped or misplaced money when an unrelated part of the network was down](bugs/wallets-depended-on-unrelated-nodes.md)
 - [A watchtower compared each statement with all others](bugs/watchtower-compared-all-statements.md)
 - [A watchtower forgot its votes at a restart](bugs/watchtower-forgets-votes.md). **Superseded in part** by [Every reported spend is compared with the ledger](decisions/comparing-votes-with-the-ledger.md)
+- [Webhooks stopped or lagged](bugs/webhooks-stopped-or-lagged.md)
 - [Wrong answers of wallets](bugs/wrong-answers-of-wallets.md)
 - [The merchant's report was wrong or cut short](bugs/wrong-merchant-reports.md)
 
@@ -374,5 +387,6 @@ and mark the entries that it supersedes.
 - [The soak runs](measurements/soak.md)
 - [The taps that two earlier builds stranded](measurements/stranded-taps.md)
 - [Ten questions for the manual](measurements/ten-questions.md)
+- [The peak in 0.6.0](measurements/the-peak-in-0.6.0.md)
 - [Trade-offs on real machines](measurements/trade-offs-on-real-machines.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)

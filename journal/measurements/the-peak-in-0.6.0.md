@@ -31,3 +31,28 @@ Without the site, the limit is about 85 ms: both the quorum and the second copy 
 - **Weights moved payments in a circle.** In the gateway's pause, both survivors lowered their weights, so 5,000 displaced taps a second became 12,000 forwards.
 
 A ledger mirror was ready 30 and 60 s after its two restarts, while its primary sent it about 25 MB/s over the 30 ms link. The primary served again after 5 to 10 s, so no tap waited for that.
+
+## Two lanes after the first changes
+
+The question: the changes to weights, hedges, admission and returns were tuned in the simulator and on a few cores. Do they help on real links, and has any of them regressed? The fleet, the workload and the faults are those of the first run.
+
+### Result (e12fc957)
+
+I stopped it before the drain, to keep the machines for the full-size run, so **its history was not checked**. The hosts withheld time from other machines than in the first run, so single intervals do not isolate the changes.
+
+| Event | Success in each 10 s, first run | This run | The hosts in this run |
+|---|---|---|---|
+| A gateway paused for 5 s | 0.92, 0.998 | 0.9986, 1.0 | Quiet peers |
+| A gateway lost power | 0.998 to 1.0 | **0.94, 0.67,** 0.998 | One of its two peers lost 26 to 35% |
+| One site's servers paused | 0.23 to 0.75 | **0.27 to 0.44** | One operator's machine added up to 80 ms to the quorum, and one gateway lost up to 21% |
+| They have resumed | 0.52, 0.96 | 0.69, 1.0 | |
+
+**Without a site, the platform's tunnels are the limit.** A request costs a gateway two incoming packets, because the acknowledgment of its answer travels alone. A surviving gateway got about 11,000 requests a second with the retries, and its one tunnel thread was then 81 to 86% busy and dropped packets.
+With 7,500 taps a second and no failure it would still need about three quarters of those packets. The median operator's latency, as a gateway saw it, rose from 25 ms to 46 to 68 ms; the longer distance explains about 5 ms of that.
+
+This run also corrects one of my readings above. The forwards were again about 18,000 a second, with hedges now dropped, so most are the lost site's own taps and their retries.
+
+## The full size
+
+The questions: does the whole fleet hold the first two phases of `carvel.json`, unchanged, and is its history right? Does the replacement of slow members work on real starved hosts with 20 million locks?
+Only the whole fleet has an operator's nodes on separate hosts, all eight lanes, and tables of that size. It has 320 machines: 240 guarantors, 16 ledger nodes and four watchtowers with 3 cores, and 24 gateways with 6, which makes 924 cores for the servers. The 36 generators have 144 more.

@@ -36,6 +36,7 @@ import org.signonce.client.api.MerchantClient;
 import org.signonce.client.api.RegistryChange;
 import org.signonce.client.api.RegistryEntry;
 import org.signonce.client.terminal.Tap;
+import org.signonce.cluster.NodeProbe;
 import org.signonce.cluster.NodeSpec;
 import org.signonce.cluster.Role;
 import org.signonce.protocol.Payment;
@@ -447,7 +448,18 @@ class AcquirerApiTest {
         failing.setStatus(204);
         int eventCount = 4;
         for (List<NodeSpec> group : List.of(gateways.subList(0, 3), gateways.subList(3, 6))) {
+            List<NodeSpec> delivering = new ArrayList<>();
+            for (NodeSpec node : group) {
+                if (!NodeProbe.fetchPage(node, "/metrics").contains("\nsignonce_gateway_webhooks 0.0\n")) {
+                    delivering.add(node);
+                }
+            }
             CLUSTER.getCluster().killNodes(group);
+            // Without both peers, a gateway that starts answers polls but delivers nothing.
+            for (NodeSpec node : delivering) {
+                CLUSTER.getCluster().startNode(node);
+                waitUntil(node.name() + " answers", () -> NodeProbe.fetchUnreadyReason(node) != null);
+            }
             MerchantClient office = new MerchantClient(openClient(shop.apiKey()));
             String paymentPath = "/v1/payments/"
                     + office.listPayments(null, null, "UTC", null)

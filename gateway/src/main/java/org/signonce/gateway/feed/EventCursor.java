@@ -53,6 +53,14 @@ public record EventCursor(List<PaymentEvent.Position> positions) {
                 .toList());
     }
 
+    /** Returns the earlier of the two positions in each partition. */
+    public EventCursor rewindTo(EventCursor other) {
+        return new EventCursor(IntStream.range(0, positions.size())
+                .mapToObj(
+                        partition -> Collections.min(List.of(positions.get(partition), other.positions.get(partition))))
+                .toList());
+    }
+
     /** Returns a cursor from which a reader gets {@code events} again. They are in feed order, and precede this cursor. */
     public EventCursor rewindTo(SequencedCollection<EncodedEvent> events) {
         List<PaymentEvent.Position> rewound = new ArrayList<>(positions);

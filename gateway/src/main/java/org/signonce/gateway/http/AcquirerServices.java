@@ -94,6 +94,7 @@ final class AcquirerServices {
                 new LedgerEventSource(environment, ledger, gateway::getReversalKey),
                 new SigningWebhookSender(
                         environment, ledger.getRouting().directory().parameters(), tokens, policy),
+                ledger.getRouting().directory().parameters().batchIntervalMillis(),
                 this::isAssigned);
         tokens.setAwaitingRevocations(TokenAuthority.RevocationSource.REGISTRY, true);
         tokens.setLease(access.replicator()::hasLease);
@@ -216,7 +217,7 @@ final class AcquirerServices {
                 .computeIfAbsent(merchant == null ? webhook.getKey() : "merchants", this::rankGateways)
                 .stream()
                 .takeWhile(candidate -> !candidate.equals(gateway.getEndpoint()))
-                .noneMatch(gateway.getPaymentIdHomes()::isRunning);
+                .noneMatch(gateway.getPaymentIdHomes()::isRecovered);
     }
 
     private List<Endpoint> rankGateways(String group) {

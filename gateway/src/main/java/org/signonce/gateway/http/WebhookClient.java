@@ -7,6 +7,9 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +17,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.DnsResolver;
@@ -21,6 +26,7 @@ import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.LenientHttpResponseParser;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.impl.routing.DefaultRoutePlanner;
@@ -30,8 +36,10 @@ import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.CharArrayBuffer;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
+import org.jspecify.annotations.Nullable;
 import org.signonce.gateway.webhook.DestinationPolicy;
 
 /**
@@ -42,18 +50,33 @@ final class WebhookClient implements AutoCloseable {
     /** A response of at most this size is read to its end, so that its connection can be used again. */
     private static final int MAX_RESPONSE_BYTES = 8192;
 
-    private static final Timeout CONNECT_TIMEOUT_PER_ADDRESS = Timeout.ofSeconds(5);
+    /** An attempt has time to connect to this many addresses that do not answer. */
+    private static final int ADDRESSES_PER_ATTEMPT = 3;
+
     private static final int MAX_ERROR_LENGTH = 300;
 
+    /** A busy connection is replaced after this time, so that it follows its host name to a new address. */
+    private static final Duration CONNECTION_LIFETIME = Duration.ofSeconds(30);
+
+    /** The final status that the running attempt has read, or 0. */
+    private static final ScopedValue<AtomicInteger> STATUS = ScopedValue.newInstance();
+
     private final Duration timeout;
+    private final AddressOrder addressOrder = new AddressOrder();
     private final CloseableHttpClient tlsClient;
     private final CloseableHttpClient plainClient;
 
     /** {@code timeout} bounds one attempt as a whole. */
     WebhookClient(DestinationPolicy policy, DnsResolver resolver, Duration timeout) {
+        this(policy, resolver, timeout, CONNECTION_LIFETIME);
+    }
+
+    WebhookClient(DestinationPolicy policy, DnsResolver resolver, Duration timeout, Duration connectionLifetime) {
         this.timeout = timeout;
-        tlsClient = createClient(new GuardedResolver(policy, resolver, /* usesTls= */ true));
-        plainClient = createClient(new GuardedResolver(policy, resolver, /* usesTls= */ false));
+        tlsClient = createClient(
+                new GuardedResolver(policy, resolver, addressOrder, /* usesTls= */ true), connectionLifetime);
+        plainClient = createClient(
+                new GuardedResolver(policy, resolver, addressOrder, /* usesTls= */ false), connectionLifetime);
     }
 
     /** Returns the cause of the failure, or empty for a status from 200 to 299. */
@@ -63,12 +86,18 @@ final class WebhookClient implements AutoCloseable {
         request.setEntity(new ByteArrayEntity(body, ContentType.create("application/json")));
         var timer = new CompletableFuture<Boolean>().completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS);
         var _ = timer.thenRunAsync(request::cancel, Thread::startVirtualThread);
+        CloseableHttpClient client = "https".equals(url.getScheme()) ? tlsClient : plainClient;
+        var status = new AtomicInteger();
         try {
             ClassicHttpResponse response =
-                    ("https".equals(url.getScheme()) ? tlsClient : plainClient).executeOpen(null, request, null);
+                    ScopedValue.where(STATUS, status).call(() -> client.executeOpen(null, request, null));
             discardBody(request, response);
-            return response.getCode() / 100 == 2 ? Optional.empty() : Optional.of("HTTP status " + response.getCode());
+            return describeStatus(response.getCode());
         } catch (IOException | RuntimeException exception) {
+            if (status.get() != 0) {
+                return describeStatus(status.get());
+            }
+            addressOrder.skipAddresses(url.getHost());
             String cause = timer.isDone()
                     ? "no response within %d s".formatted(timeout.toSeconds())
                     : describeFailure(exception);
@@ -82,6 +111,10 @@ final class WebhookClient implements AutoCloseable {
     public void close() {
         tlsClient.close(CloseMode.IMMEDIATE);
         plainClient.close(CloseMode.IMMEDIATE);
+    }
+
+    private static Optional<String> describeStatus(int status) {
+        return status / 100 == 2 ? Optional.empty() : Optional.of("HTTP status " + status);
     }
 
     /** The status has decided the attempt, so a failure here only costs the connection. */
@@ -108,20 +141,19 @@ final class WebhookClient implements AutoCloseable {
     }
 
     /** Each webhook has at most one request open, so the pool needs no limit that slow endpoints could use up. */
-    private static CloseableHttpClient createClient(DnsResolver resolver) {
+    private CloseableHttpClient createClient(DnsResolver resolver, Duration connectionLifetime) {
         return HttpClients.custom()
                 .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
                         .setDnsResolver(resolver)
                         .setMaxConnTotal(Integer.MAX_VALUE)
                         .setMaxConnPerRoute(Integer.MAX_VALUE)
                         .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
-                                .http1Config(Http1Config.custom()
-                                        .setMaxLineLength(MAX_RESPONSE_BYTES)
-                                        .setMaxHeaderCount(100)
-                                        .build())
+                                .http1Config(StatusParser.LIMITS)
+                                .responseParserFactory(_ -> new StatusParser())
                                 .build())
                         .setDefaultConnectionConfig(ConnectionConfig.custom()
-                                .setConnectTimeout(CONNECT_TIMEOUT_PER_ADDRESS)
+                                .setConnectTimeout(Timeout.of(timeout.dividedBy(ADDRESSES_PER_ATTEMPT)))
+                                .setTimeToLive(TimeValue.of(connectionLifetime))
                                 .setValidateAfterInactivity(TimeValue.ofSeconds(1))
                                 .setIdleTimeout(Timeout.ofSeconds(30))
                                 .build())
@@ -137,8 +169,48 @@ final class WebhookClient implements AutoCloseable {
                 .build();
     }
 
+    /** Records the status before the library reads the headers, which may be malformed or exceed the limits. */
+    private static final class StatusParser extends LenientHttpResponseParser {
+        static final Http1Config LIMITS = Http1Config.custom()
+                .setMaxLineLength(MAX_RESPONSE_BYTES)
+                .setMaxHeaderCount(100)
+                .build();
+
+        StatusParser() {
+            super(LIMITS);
+        }
+
+        @Override
+        protected @Nullable ClassicHttpResponse createMessage(CharArrayBuffer line) throws IOException {
+            ClassicHttpResponse response = super.createMessage(line);
+            if (response != null && response.getCode() >= 200) {
+                STATUS.get().set(response.getCode());
+            }
+            return response;
+        }
+    }
+
+    /** The address at which each host's next connection starts. Hosts may share a slot, which changes only their order. */
+    private static final class AddressOrder {
+        private final AtomicIntegerArray startIndexes = new AtomicIntegerArray(4096);
+
+        void skipAddresses(String host) {
+            startIndexes.addAndGet(getSlotIndex(host), ADDRESSES_PER_ATTEMPT);
+        }
+
+        InetAddress[] rotateAddresses(String host, InetAddress[] addresses) {
+            InetAddress[] rotated = addresses.clone();
+            Collections.rotate(Arrays.asList(rotated), -startIndexes.get(getSlotIndex(host)));
+            return rotated;
+        }
+
+        private int getSlotIndex(String host) {
+            return Math.floorMod(host.toLowerCase(Locale.ROOT).hashCode(), startIndexes.length());
+        }
+    }
+
     /** The library asks it for every new connection, also for a literal address. */
-    private record GuardedResolver(DestinationPolicy policy, DnsResolver delegate, boolean usesTls)
+    private record GuardedResolver(DestinationPolicy policy, DnsResolver delegate, AddressOrder order, boolean usesTls)
             implements DnsResolver {
         /** The system's resolver would block the carrier of a virtual thread, and with it other webhooks. */
         private static final ExecutorService LOOKUP_THREADS = Executors.newCachedThreadPool(
@@ -160,7 +232,7 @@ final class WebhookClient implements AutoCloseable {
                     || !Stream.of(addresses).allMatch(address -> policy.permitsAddress(address, usesTls))) {
                 throw new UnknownHostException(DestinationPolicy.describeRefusal(host, usesTls));
             }
-            return addresses;
+            return order.rotateAddresses(host, addresses);
         }
 
         @Override

@@ -2,6 +2,7 @@ package org.signonce.gateway.webhook;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class WebhookDispatcher {
     private final WebhookStore store;
     private final EventSource source;
     private final WebhookSender sender;
+    private final long batchIntervalMillis;
     private final Predicate<Webhook> isAssigned;
     private final Counter readFailures;
     private final Map<String, Delivery> deliveriesByKey = new LinkedHashMap<>();
@@ -76,11 +78,13 @@ public final class WebhookDispatcher {
             WebhookStore store,
             EventSource source,
             WebhookSender sender,
+            long batchIntervalMillis,
             Predicate<Webhook> isAssigned) {
         this.environment = environment;
         this.store = store;
         this.source = source;
         this.sender = sender;
+        this.batchIntervalMillis = batchIntervalMillis;
         this.isAssigned = isAssigned;
         Metrics metrics = environment.getMetrics();
         readFailures = metrics.getCounter(
@@ -221,7 +225,7 @@ public final class WebhookDispatcher {
             sharedCursor = null;
         } else if (start == null) {
             source.findRecentCursor(beginSharedRead(cursor -> {
-                sharedCursor = cursor;
+                sharedCursor = findSharedStart(cursor);
                 readSharedPage();
             }));
         } else {
@@ -233,6 +237,17 @@ public final class WebhookDispatcher {
                     new EventSource.Query(start, AcquirerFeedQuery.MAX_LIMIT),
                     beginSharedRead(page -> distributePage(start, page, queuesByMerchant)));
         }
+    }
+
+    /** Starts early enough for the stored cursors of idle webhooks, each of which would otherwise need a read of its own. */
+    private EventCursor findSharedStart(EventCursor recent) {
+        long oldestHeight = recent.positions().getFirst().height()
+                - Math.ceilDiv(2 * IDLE_PROGRESS_INTERVAL_MILLIS, batchIntervalMillis);
+        return deliveriesByKey.values().stream()
+                .filter(delivery -> delivery.queue.getWebhook().merchant() != null)
+                .map(delivery -> delivery.queue.getReadCursor())
+                .filter(cursor -> Collections.min(cursor.positions()).height() >= oldestHeight)
+                .reduce(recent, EventCursor::rewindTo);
     }
 
     /** Returns the callback of the read. After a failure, the next poll repeats it. */

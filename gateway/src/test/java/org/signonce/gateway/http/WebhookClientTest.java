@@ -1,13 +1,13 @@
 package org.signonce.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hc.client5.http.SystemDefaultDnsResolver;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,9 +84,53 @@ class WebhookClientTest {
         Optional<String> failure = postMessage(LISTENER_NETWORK, "http://receiver.test", "/large-header");
 
         assertThat(requestedPaths).containsExactly("/large-header");
-        expectFailure(
-                "a response with a header line above 8,192 bytes acknowledges no webhook message",
-                () -> assertThat(failure).isEmpty());
+        assertThat(failure).isEmpty();
+    }
+
+    @Test
+    void busyConnectionIsReplacedAfterItsLifetime() throws InterruptedException {
+        var lookupCount = new AtomicInteger();
+        var resolver = new SystemDefaultDnsResolver() {
+            @Override
+            public InetAddress[] resolve(String host) {
+                lookupCount.incrementAndGet();
+                return new InetAddress[] {LOOPBACK};
+            }
+        };
+        Duration lifetime = Duration.ofMillis(200);
+        try (var client = new WebhookClient(
+                DestinationPolicy.parse(LISTENER_NETWORK), resolver, Duration.ofSeconds(10), lifetime)) {
+            assertThat(client.postMessage(createUrl("http://receiver.test", "/ok"), Map.of(), new byte[2]))
+                    .isEmpty();
+            Thread.sleep(lifetime.multipliedBy(2));
+            assertThat(client.postMessage(createUrl("http://receiver.test", "/ok"), Map.of(), new byte[2]))
+                    .isEmpty();
+        }
+
+        assertThat(lookupCount).hasValue(2);
+    }
+
+    /** The first three addresses belong to a listener that never answers. */
+    @Test
+    void attemptAfterATimeoutStartsAtTheFourthAddress() throws IOException {
+        InetAddress silentAddress = InetAddress.ofLiteral("127.0.0.2");
+        var resolver = new SystemDefaultDnsResolver() {
+            @Override
+            public InetAddress[] resolve(String host) {
+                return new InetAddress[] {silentAddress, silentAddress, silentAddress, LOOPBACK};
+            }
+        };
+        URI url = createUrl("http://receiver.test", "/ok");
+        try (var _ = new ServerSocket(url.getPort(), 1, silentAddress);
+                var client = new WebhookClient(
+                        DestinationPolicy.parse(List.of("127.0.0.0/30")), resolver, Duration.ofSeconds(3))) {
+            assertThat(client.postMessage(url, Map.of(), new byte[2])).contains("no response within 3 s");
+            assertThat(client.postMessage(url, Map.of(), new byte[2])).isEmpty();
+        }
+    }
+
+    private URI createUrl(String origin, String path) {
+        return URI.create(origin + ":" + server.getAddress().getPort() + path);
     }
 
     private Optional<String> postMessage(List<String> allowedNetworks, String origin, String path) {
@@ -97,8 +142,7 @@ class WebhookClientTest {
         };
         try (var client =
                 new WebhookClient(DestinationPolicy.parse(allowedNetworks), resolver, Duration.ofSeconds(2))) {
-            return client.postMessage(
-                    URI.create(origin + ":" + server.getAddress().getPort() + path), Map.of(), new byte[2]);
+            return client.postMessage(createUrl(origin, path), Map.of(), new byte[2]);
         }
     }
 

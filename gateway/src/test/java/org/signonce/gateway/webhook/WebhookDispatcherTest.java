@@ -140,6 +140,30 @@ class WebhookDispatcherTest {
     }
 
     @Test
+    void idleWebhooksNeedNoReadsOfTheirOwnAfterATakeover() {
+        startGateway(1);
+        for (int index = 0; index < 200; index++) {
+            addWebhook(keys.createKey().getPublicKey(), "idle");
+        }
+        addWebhook(merchants.getFirst(), "shop");
+        simulation.runFor(Duration.ofSeconds(35));
+        machine.losePower();
+        appendEvents(40, new SplittableRandom(1));
+        merchantReadCount = 0;
+
+        bootGateway();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(merchantReadCount).isZero();
+        assertThat(receivedById.get("shop"))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(partitions.stream()
+                        .flatMap(List::stream)
+                        .filter(event -> event.merchant().equals(merchants.getFirst()))
+                        .toList());
+    }
+
+    @Test
     void deletedWebhookGetsNoFurtherAttempt() {
         startGateway(1);
         addWebhook(null, "all");
@@ -189,7 +213,14 @@ class WebhookDispatcherTest {
                 callback.accept(hasFailed ? Optional.of("HTTP status 500") : Optional.empty());
             });
         };
-        new WebhookDispatcher(environment, store, new ListSource(environment), sender, _ -> true).pollPeriodically();
+        new WebhookDispatcher(
+                        environment,
+                        store,
+                        new ListSource(environment),
+                        sender,
+                        /* batchIntervalMillis= */ 1_000,
+                        _ -> true)
+                .pollPeriodically();
     }
 
     private void addWebhook(@Nullable PublicKey merchant, String id) {
