@@ -76,7 +76,7 @@ That changes only the time of a cancellation, and no message. In the model, 6 of
 ## Open: a gateway that accepts no calls counts as down
 
 Neither peer can call C, so A and B hand over. If A then dies, B stays bound, and the group stops until A runs again. 0.5.0 made no hand-over, so C decided with B, for the clients that could still reach C.
-But A could then never recover, which is the third fault above.
+Real processes of both releases show that difference. But A could then never recover, which is the third fault above.
 
 | Option | Why not |
 |---|---|

@@ -29,9 +29,12 @@ for a renewal that two members skip in turn.
 ## Cost and limits
 
 - The log's format is version 6, with 1 to 5 more bytes in a record. Entries of version 5 are renewed once. No message changed.
-- While the budget is used up, late retries of payments that the ledger does not have are `pending`, and late lookups of voided taps `unavailable`, for all merchants of that home. That ends within 16 minutes of the repetitions.
+- While the budget is used up, late retries are `pending`, and late lookups of voided taps `unavailable`, for all merchants of that home. That ends within 16 minutes of the repetitions.
+  A retry of a paid spend falls back on a ledger lookup, but in the run below none was accepted that way; the starved ledger refused 134,000 queries as overloaded.
 - A move starts an entry's count of later payments again. So moves stop when current entries take half of the limit, and the refusals then last until 520,000 new IDs have arrived.
 - A copy still renews, so disks that are replaced again and again, less than 15 minutes apart, keep every ID. A recovery into a table whose oldest entries wait for later payments is bounded only by the peers' tables.
+
+On real processes with 128 MiB of heap, 1.4 million requests for 100,000 payments left the tables at 1.02 million entries, against a limit of 2.8 million. Another merchant's tap was accepted afterwards.
 
 ## At 15,000 payments a second
 
@@ -45,6 +48,8 @@ After a restart, both peers merge what the restarted member has copied. Their pa
 | A peer merges a page of 32,768 renewals | 17 to 19 ms, at most 35 ms |
 | A peer merges a page of 8,192 renewals | 4.5 ms, at most 5.6 ms |
 | The restarted member builds its table | 7 s |
+
+On real processes at 300 taps/s in three sites, one site's gateway paused for 60 s and resumed. Every tap was accepted in time, and the slowest took 270 ms.
 
 **Tests.** `PaymentIdStoreTest` compares the table with a map under repetitions and restarts. `HomeSimulationTest.decidesEachPaymentIdOnceWithSmallTables` does so for a group under random faults.
 `HomeCapacityTest` runs the restarts and the new disks. `SlipMutationTest` has five more mutants.
