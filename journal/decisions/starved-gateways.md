@@ -63,8 +63,13 @@ The delay of 150 ms stays as the upper bound of the usual delay. Half of the tim
 One run had 13 nodes and the load generator on 3 cores, with 4-of-7, three emulated sites and 200 taps a second. It had no violation and nothing unsettled. The success was 0.979 without a fault, 0.974 with a gateway at a third of its CPU,
 and 0.938 with a site's gateway and operators paused. The cores were too few and no run of the old code was made, so it shows no gain.
 
+A second run on two real lanes had the rule at three times the peak, and terminals that still drew at random. Its hosts differed from the first run's, so neither comparison isolates the code. A gateway's pause left a success of 0.9986, after 0.92.
+A gateway's loss of power left **0.94 and 0.67**, after 0.998. This time one survivor's host withheld 30%, and the survivors' weights fell to 27 and 8 while the restarted gateway took its handshakes. Whether the new rule or the latency lowered them is not known.
+A lost site left 0.27 to 0.44, with the machines' tunnels saturated.
+
 ## What stands in the way
 
+- `StarvedLaneTest`'s case with one dead and one slow gateway fails on about one seed in twelve, with 0.962 against 0.97. A single lane has no backups, so every payment waits for the slow gateway's outbox.
 - The lost site's own terminals fail 30 to 75 of about 860 taps around the loss, because a hedge through another site rarely finishes in the 150 ms that remain.
 - On real machines a lost site leaves a median of 225 ms, of which the slowest of the 36 operators takes 90 to 115 and the outbox 50 to 60. None of these changes shortens the outbox's round trip.
 - In that run the gateways' collections took 80 to 120 ms in each 5 s while taps failed, and 4 ms otherwise. The cause was not found.
