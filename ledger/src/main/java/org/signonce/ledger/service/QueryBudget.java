@@ -18,6 +18,9 @@ final class QueryBudget {
     /** Queries that have used up their share pause until they have earned this much. */
     private static final long MIN_SLICE_NANOS = 1_000_000;
 
+    /** A longer step was interrupted by a pause of the process, for which later queries must not wait. */
+    private static final long MAX_CHARGED_NANOS = 100_000_000;
+
     private static final int SHARE_DIVISOR = 2;
     private static final int LATE_SHARE_DIVISOR = 4;
 
@@ -69,9 +72,10 @@ final class QueryBudget {
             source.runStep();
             long stepNanos = environment.getMonotonicNanos() - nowNanos;
             nowNanos += stepNanos;
-            creditNanos -= stepNanos;
+            long chargedNanos = Math.min(stepNanos, MAX_CHARGED_NANOS);
+            creditNanos -= chargedNanos;
             // Sources also alternate if the clock does not advance.
-            source.usedNanos += stepNanos + 1;
+            source.usedNanos += chargedNanos + 1;
         }
         refillCredit(divisor);
         isScheduled = source != null;

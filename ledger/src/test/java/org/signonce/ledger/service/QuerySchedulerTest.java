@@ -77,6 +77,30 @@ class QuerySchedulerTest {
         }
     }
 
+    /** The process is stopped for 60 s in the middle of a step, while another kind of query always has work. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pauseInsideAStepDelaysNoLaterQuery(boolean isSettlementLate) {
+        isLate = isSettlementLate;
+        QueryScheduler paused = new QueryScheduler(environment, budget);
+        QueryScheduler busy = new QueryScheduler(environment, budget);
+        List<Long> startMillis = new ArrayList<>();
+        paused.continueQuery(() -> nowNanos += 60_000 * MILLISECOND);
+        for (int count = 0; count < 1_000; count++) {
+            busy.continueQuery(() -> nowNanos += MILLISECOND);
+        }
+        addTask(
+                60_000 * MILLISECOND,
+                () -> paused.submitQuery(GATEWAY, new RecordingResponder(), onFinished -> {
+                    startMillis.add(nowNanos / MILLISECOND);
+                    onFinished.run();
+                }));
+
+        runUntil(61_000);
+
+        assertThat(startMillis).hasSize(1);
+    }
+
     @Test
     void eachStepOfASubmissionWaitsForOneSliceHoweverManyQueriesAreLoaded() {
         QueryScheduler scheduler = new QueryScheduler(environment, budget);

@@ -31,6 +31,9 @@ final class EventLoop {
     /** The background slices get this fraction of any delay beyond their limit, so that long iterations do not starve them. */
     private static final int BACKGROUND_SHARE_DIVISOR = 4;
 
+    /** A longer delay is a pause of the process, after which requests must not wait for the background slices. */
+    private static final long MAX_COMPENSATED_DELAY_NANOS = 100_000_000;
+
     private final EventLoopGroup group;
     private final SingleThreadEventExecutor executor;
     private final Consumer<Throwable> onUncaughtException;
@@ -91,7 +94,8 @@ final class EventLoop {
             return;
         }
         long startNanos = getElapsedNanos();
-        long endNanos = startNanos + (startNanos - backgroundDeadlineNanos) / BACKGROUND_SHARE_DIVISOR;
+        long delayNanos = Math.min(startNanos - backgroundDeadlineNanos, MAX_COMPENSATED_DELAY_NANOS);
+        long endNanos = startNanos + delayNanos / BACKGROUND_SHARE_DIVISOR;
         do {
             // The slice stays in the queue while it runs, so that one which it adds is not scheduled twice.
             runTask(backgroundSlices.element());

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,6 +90,33 @@ class ProductionEnvironmentTest {
             assertThat(environment.<Boolean>await(callback -> environment.executeInBackground(
                             () -> environment.executeInBackground(() -> callback.accept(true)))))
                     .isTrue();
+        }
+    }
+
+    /** A task of 1 s stands for a pause of the process. A quarter of that would be 50 slices. */
+    @Test
+    void shouldNotMakeUpForAPauseWithBackgroundSlices() {
+        try (ProductionEnvironment environment = createBuilder().build()) {
+            AtomicInteger sliceCount = new AtomicInteger();
+            int earlierSliceCount = environment.<Integer>await(callback -> {
+                environment.executeInBackground(() -> environment.execute(() -> callback.accept(sliceCount.get())));
+                for (int count = 0; count < 100; count++) {
+                    environment.executeInBackground(() -> {
+                        blockThread(Duration.ofMillis(5));
+                        sliceCount.incrementAndGet();
+                    });
+                }
+                blockThread(Duration.ofSeconds(1));
+            });
+            assertThat(earlierSliceCount).isLessThanOrEqualTo(10);
+        }
+    }
+
+    private static void blockThread(Duration duration) {
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException exception) {
+            throw new IllegalStateException(exception);
         }
     }
 
