@@ -178,7 +178,6 @@ class TerminalHostTest {
         simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(results).containsExactly(TapResult.TIMED_OUT);
-        simulation.runFor(Duration.ofSeconds(2));
         assertThat(gateways.listReversedIds()).isEqualTo(gateways.listSubmittedIds());
     }
 
