@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.signonce.guarantor.member.ShardPrimary;
 import org.signonce.guarantor.store.LockKey;
 import org.signonce.guarantor.store.LockStore;
@@ -51,12 +52,22 @@ final class PartitionFollower {
     /** Bounds the delay that one write adds to a vote. */
     private static final int MAX_RECORDS_PER_WRITE = 1024;
 
+    /** The shard does not vote then, and each write waits for an fsync. Other shards of the node still vote. */
+    private static final int MAX_RECORDS_PER_OVERDUE_WRITE = 4096;
+
+    private record ExportQuery(long height, int cursor, List<Integer> committeeIds) {}
+
+    /** The page has every spend that had its receipt before {@code requestMillis}, unless it has more. */
+    private record FeedReply(SpendFeedPage page, long requestMillis) {}
+
     private final SpendFollower.Context context;
     private final Environment environment;
     private final ShardPrimary primary;
     private final int partition;
     private final KeyRange keys;
     private final ExportReader exports;
+    private final ReadAhead<SpendFeedCursor, FeedReply> feedPages = new ReadAhead<>(this::readFeed);
+    private final ReadAhead<ExportQuery, ExportReader.Page> exportPages;
 
     private List<Integer> committeeIds;
     private SpendFeedCursor cursor;
@@ -82,6 +93,8 @@ final class PartitionFollower {
         this.partition = partition;
         this.keys = primary.getConfiguration().range();
         this.exports = new ExportReader(environment, context.directory(), partition, keys);
+        this.exportPages = new ReadAhead<>(
+                (query, callback) -> exports.readPage(query.height(), query.cursor(), query.committeeIds(), callback));
         committeeIds = SpendFeedMethods.listFollowedIds(context.directory().committees(), context.operator());
         FeedProgress progress = context.progress().get(partition, keys);
         cursor = SpendFeedCursor.of(progress.position());
@@ -131,21 +144,27 @@ final class PartitionFollower {
         if (nowMillis - pollMillis >= MIN_OUTAGE_MILLIS) {
             isFirstPollAfterOutage = true;
             pollFailureCount = 0;
+            feedPages.discardPage();
         }
         pollMillis = nowMillis;
+        feedPages.readPage(cursor, result -> {
+            switch (result) {
+                case CallResult.Success<FeedReply>(FeedReply reply) -> handlePage(reply.page(), reply.requestMillis());
+                case CallResult.Failure<FeedReply> failure -> handlePollFailure(failure.code());
+            }
+        });
+    }
+
+    private void readFeed(SpendFeedCursor fromCursor, Consumer<CallResult<FeedReply>> callback) {
+        long requestMillis = environment.getMonotonicMillis();
         environment
                 .getNetwork()
                 .call(
                         context.directory().ledgerPartitions().get(partition).primary(),
                         SpendFeedMethods.READ_SPEND_FEED,
-                        new SpendFeedQuery(context.operator(), keys, cursor),
+                        new SpendFeedQuery(context.operator(), keys, fromCursor),
                         POLL_TIMEOUT,
-                        result -> {
-                            switch (result) {
-                                case CallResult.Success<SpendFeedPage>(SpendFeedPage page) -> handlePage(page);
-                                case CallResult.Failure<SpendFeedPage> failure -> handlePollFailure(failure.code());
-                            }
-                        });
+                        result -> callback.accept(result.map(page -> new FeedReply(page, requestMillis))));
     }
 
     private void handlePollFailure(ErrorCode code) {
@@ -154,8 +173,12 @@ final class PartitionFollower {
         finishPoll(POLL_INTERVAL_MILLIS);
     }
 
-    private void handlePage(SpendFeedPage page) {
+    private void handlePage(SpendFeedPage page, long requestMillis) {
+        pollMillis = requestMillis;
         pollFailureCount = 0;
+        if (page.hasMore()) {
+            feedPages.prefetchPage(page.cursor());
+        }
         committeeIds = page.committeeIds();
         if (page.gapEndHeight() > 0 && hasCommittees()) {
             addGap(cursor.committed().height(), page.gapEndHeight());
@@ -216,21 +239,24 @@ final class PartitionFollower {
         if (primary.isSealed() || !hasGap()) {
             return;
         }
-        exports.readPage(gapHeight, exportCursor, committeeIds, result -> {
+        exportPages.readPage(new ExportQuery(gapHeight, exportCursor, committeeIds), result -> {
             exportFailureCount = result instanceof CallResult.Success ? 0 : exportFailureCount + 1;
             switch (result) {
-                case CallResult.Success<ExportReader.Page>(ExportReader.Page page) ->
-                    addRanges(
-                            page.ranges().stream()
-                                    .map(this::withKnownFallbackTime)
-                                    .toList(),
-                            () -> {
-                                gapHeight += page.nextCursor() == 0 ? 1 : 0;
-                                readExport(page.nextCursor());
-                            });
+                case CallResult.Success<ExportReader.Page>(ExportReader.Page page) -> handleExport(page);
                 case CallResult.Failure<ExportReader.Page> _ ->
                     environment.schedule(Duration.ofMillis(POLL_INTERVAL_MILLIS), () -> readExport(exportCursor));
             }
+        });
+    }
+
+    private void handleExport(ExportReader.Page page) {
+        long nextHeight = gapHeight + (page.nextCursor() == 0 ? 1 : 0);
+        if (nextHeight < gapEndHeight) {
+            exportPages.prefetchPage(new ExportQuery(nextHeight, page.nextCursor(), committeeIds));
+        }
+        addRanges(page.ranges().stream().map(this::withKnownFallbackTime).toList(), () -> {
+            gapHeight = nextHeight;
+            readExport(page.nextCursor());
         });
     }
 
@@ -247,8 +273,9 @@ final class PartitionFollower {
         }
         List<SpendRecord> spends = new ArrayList<>();
         IntList rangeIndexes = new IntArrayList();
+        int maxRecordCount = isReadingOverdueBacklog() ? MAX_RECORDS_PER_OVERDUE_WRITE : MAX_RECORDS_PER_WRITE;
         int rangeCount = 0;
-        for (; rangeCount < ranges.size() && spends.size() < MAX_RECORDS_PER_WRITE; rangeCount++) {
+        for (; rangeCount < ranges.size() && spends.size() < maxRecordCount; rangeCount++) {
             SettledRange range = ranges.get(rangeCount);
             if (!primary.hasRecentlyWritten(range.spendId())) {
                 rangeIndexes.add(rangeCount);
@@ -263,7 +290,7 @@ final class PartitionFollower {
         List<SpendRecord> records = new ArrayList<>(spends.size());
         for (int index = 0; index < spends.size(); index++) {
             // One range expands to two records for each one that it overlaps.
-            if (records.size() >= MAX_RECORDS_PER_WRITE) {
+            if (records.size() >= maxRecordCount) {
                 rangeCount = rangeIndexes.getInt(index);
                 break;
             }

@@ -176,6 +176,32 @@ class SpendFollowerTest extends OperatorFixture {
     }
 
     @Test
+    void readsOnePageAheadAndClaimsNoProgressForIt() {
+        List<PaymentFactory.OwnedLock> locks = createLocks(30);
+        operator.setFeedPageRanges(8);
+        List<Long> queriedIndexes = new ArrayList<>();
+        simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest() && message.hasMethod(SpendFeedMethods.READ_SPEND_FEED)) {
+                queriedIndexes.add(message.decodeRequest(SpendFeedMethods.READ_SPEND_FEED)
+                        .cursor()
+                        .next()
+                        .index());
+            }
+        });
+        Cancellable loss = simulation.getNetwork().dropMessages(message -> message.hasMethod(MemberMethods.REPLICATE));
+
+        settle(spendEach(locks, 0));
+        simulation.runFor(Duration.ofSeconds(7));
+
+        assertThat(queriedIndexes).containsOnly(0L, 8L);
+        operator.getMachine("n0").losePower();
+        loss.cancel();
+        moveShard("n1", "n2", "n3");
+        simulation.runFor(POLL_DELAY);
+        assertRefused(RefusalCode.CONFLICT, spendEach(locks, 5));
+    }
+
+    @Test
     void catchesUpBeforeItVotesAfterAPause() {
         operator.getMachine("n0").pause();
         simulation.runFor(POLL_DELAY);
