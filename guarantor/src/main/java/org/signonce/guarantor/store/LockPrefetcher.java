@@ -51,7 +51,7 @@ final class LockPrefetcher {
         for (T item : items) {
             LockKey key = keyExtractor.apply(item);
             LockSegment segment = segmentFinder.apply(key);
-            if (segment != null) {
+            if (segment != null && !segment.isUnused()) {
                 keys[count] = key;
                 segments[count++] = segment;
             }

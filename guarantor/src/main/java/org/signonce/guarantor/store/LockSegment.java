@@ -36,6 +36,9 @@ final class LockSegment {
     /** A shorter value has room for another exact record. Even the largest value fits in one block of the pool. */
     private static final int MAX_APPENDABLE_BYTES = LockState.MAX_EXACT_RECORDS * LockValue.MIN_RECORD_BYTES;
 
+    private static final int MIN_FREE_SHARE_DIVISOR = 32;
+    private static final long MAX_COMPACTED_BYTES = 16 << 20;
+
     /** The buffers and the change counter that all segments of a table share. */
     static final class Context {
         final NetworkId networkId;
@@ -71,6 +74,9 @@ final class LockSegment {
     /** The {@link SpentPrefix#end} of each scheduled slot, or 0. It is in no log or copy, and empty except on a primary. */
     private long[] spentEnds = LongArrays.EMPTY_ARRAY;
 
+    /** The index of slot 0 in a {@link ScanCursor}. It exceeds those of the segments that this one has replaced. */
+    private final int firstCursorIndex;
+
     private long decodedBytes;
 
     // This segment's share of the sums in the context.
@@ -83,7 +89,8 @@ final class LockSegment {
     private boolean mayHoldSeparateMarks;
     private boolean mayHoldRestrictions;
 
-    LockSegment(Context context, KeyRange keys) {
+    LockSegment(Context context, KeyRange keys, int firstCursorIndex) {
+        this.firstCursorIndex = firstCursorIndex;
         this.context = context;
         this.keys = keys;
         this.slots = new SlotArray(keys.start(), context.hashSeed, context.pool);
@@ -96,6 +103,22 @@ final class LockSegment {
 
     SlotArray getSlots() {
         return slots;
+    }
+
+    ScanCursor createCursor(int slot) {
+        return new ScanCursor(RecordTable.getSegmentId(this), firstCursorIndex + slot);
+    }
+
+    /** Returns the slot at which a scan continues, which is 0 if {@code cursor} points into an earlier or a replaced segment. */
+    int findStartSlot(ScanCursor cursor) {
+        return cursor.segmentId() == RecordTable.getSegmentId(this) ? Math.max(0, cursor.slot() - firstCursorIndex) : 0;
+    }
+
+    /** Returns whether {@link RecordTable#compactSegment} would free enough, pause briefly and leave room for its cursors. */
+    boolean isWorthCompacting() {
+        return countedFreeSlotBytes > countedLiveBytes / MIN_FREE_SHARE_DIVISOR
+                && countedLiveBytes <= MAX_COMPACTED_BYTES
+                && firstCursorIndex < Integer.MAX_VALUE / 4;
     }
 
     /** Frees the memory of all locks. The segment must not be used afterwards. */
@@ -133,6 +156,11 @@ final class LockSegment {
         if (slot < spentEnds.length) {
             spentEnds[slot] = 0;
         }
+    }
+
+    /** Returns whether this segment has never had a lock. */
+    boolean isUnused() {
+        return maxSequence == 0;
     }
 
     long getMaxSequence() {

@@ -348,15 +348,14 @@ public final class RecordTable {
         int lockCount = 0;
         int remainingSlotCount = Math.max(MIN_SCANNED_SLOTS_PER_PAGE, maxBytes / PAGE_BYTES_PER_SCANNED_SLOT);
         for (LockSegment segment : getSegments(range, cursor.segmentId())) {
-            long segmentId = getSegmentId(segment);
             SlotArray slots = segment.getSlots();
             int slotLimit = segment.getMaxSequence() > afterSequence ? slots.getSlotLimit() : 0;
-            int startSlot = segmentId == cursor.segmentId() ? cursor.slot() : 0;
+            int startSlot = segment.findStartSlot(cursor);
             while ((startSlot = slots.skipUnchangedPages(startSlot, slotLimit, afterSequence)) < slotLimit) {
                 if (output.size() >= maxBytes || remainingSlotCount <= 0) {
                     return new LockPage(
                             new LogEntry.Locks(floorMillis, lockCount, output.toByteArray()),
-                            new ScanCursor(segmentId, startSlot));
+                            segment.createCursor(startSlot));
                 }
                 int endSlot = Math.min(slotLimit, startSlot + SCANNED_SLOTS_PER_BATCH);
                 IntArrayList changedSlots = slots.listChangedSlots(startSlot, endSlot, afterSequence);
@@ -398,11 +397,10 @@ public final class RecordTable {
      */
     public @Nullable ScanCursor listLocks(KeyRange range, ScanCursor cursor, int maxCount, List<LockKey> output) {
         for (LockSegment segment : getSegments(range, cursor.segmentId())) {
-            long segmentId = getSegmentId(segment);
             SlotArray slots = segment.getSlots();
-            for (int slot = segmentId == cursor.segmentId() ? cursor.slot() : 0; slot < slots.getSlotLimit(); slot++) {
+            for (int slot = segment.findStartSlot(cursor); slot < slots.getSlotLimit(); slot++) {
                 if (output.size() == maxCount) {
-                    return new ScanCursor(segmentId, slot);
+                    return segment.createCursor(slot);
                 }
                 if (slots.isInRange(slot, range)) {
                     output.add(slots.getKey(slot));
@@ -459,6 +457,27 @@ public final class RecordTable {
     LockSegment findSegmentFrom(long minSegmentId) {
         Map.Entry<Long, LockSegment> entry = sortedSegments.ceilingEntry(minSegmentId);
         return entry == null ? null : entry.getValue();
+    }
+
+    /**
+     * Frees the slots of removed locks, by replacing {@code segment} with a copy. A scan that has stopped within the segment
+     * starts it again. Like any copy, it has no proven numbers and no spent prefixes.
+     */
+    void compactSegment(LockSegment segment) {
+        LogEntry.Page locks = readPage(segment.getKeys(), 0, ScanCursor.START, Integer.MAX_VALUE, 0)
+                .locks();
+        int firstCursorIndex =
+                segment.createCursor(segment.getSlots().getSlotLimit()).slot();
+        RangeSummary expectedSummary = summarize(segment.getKeys(), 0);
+        removeSegment(segment);
+        if (locks.lockCount() > 0) {
+            addSegment(getSegmentId(segment), firstCursorIndex);
+            addLocks(locks);
+        }
+        if (!summarize(segment.getKeys(), 0).equals(expectedSummary)) {
+            throw new IllegalStateException("the compaction of range %s has changed its totals %s"
+                    .formatted(segment.getKeys(), expectedSummary));
+        }
     }
 
     /** Returns roughly the size of all pages. */
@@ -594,14 +613,15 @@ public final class RecordTable {
     }
 
     private LockSegment getOrCreateSegment(LockKey key) {
-        long segmentId = key.partitionKey() >>> SEGMENT_KEY_BITS;
-        LockSegment segment = segmentsById.get(segmentId);
-        if (segment == null) {
-            segment = new LockSegment(
-                    context, new KeyRange(segmentId << SEGMENT_KEY_BITS, (segmentId + 1) << SEGMENT_KEY_BITS));
-            segmentsById.put(segmentId, segment);
-            sortedSegments.put(segmentId, segment);
-        }
+        LockSegment segment = findSegment(key);
+        return segment == null ? addSegment(key.partitionKey() >>> SEGMENT_KEY_BITS, 0) : segment;
+    }
+
+    private LockSegment addSegment(long segmentId, int firstCursorIndex) {
+        var keys = new KeyRange(segmentId << SEGMENT_KEY_BITS, (segmentId + 1) << SEGMENT_KEY_BITS);
+        var segment = new LockSegment(context, keys, firstCursorIndex);
+        segmentsById.put(segmentId, segment);
+        sortedSegments.put(segmentId, segment);
         return segment;
     }
 

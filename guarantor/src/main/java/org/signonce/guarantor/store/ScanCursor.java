@@ -4,7 +4,7 @@ import org.signonce.protocol.codec.ByteReader;
 import org.signonce.protocol.codec.ByteWriter;
 import org.signonce.protocol.codec.Encodable;
 
-/** A position in a scan of one process's {@link RecordTable}. Locks never move, so it stays valid under updates. */
+/** A position in a scan of one process's {@link RecordTable}. Locks move only to higher positions, so it stays valid under updates. */
 public record ScanCursor(long segmentId, int slot) implements Encodable {
     public static final ScanCursor START = new ScanCursor(0, 0);
 

@@ -144,7 +144,7 @@ final class SlotArray {
 
     /** Loads the first {@code count} {@code slots} into the CPU cache, and their values too if {@code includesValues}. */
     static int prefetchSlots(BlockPool pool, int[] pageBlocks, int[] slots, int count, boolean includesValues) {
-        long[] addresses = new long[3 * count];
+        long[] addresses = new long[4 * count];
         for (int index = 0; index < count; index++) {
             addresses[2 * index] = BlockPool.getAddress(pageBlocks[index], getFieldIndex(slots[index], 0));
             addresses[2 * index + 1] = addresses[2 * index] + (STRIDE - 1) * Long.BYTES;
@@ -161,6 +161,7 @@ final class SlotArray {
             int block = (int) (location >>> Integer.SIZE);
             int length = (int) location & LENGTH_MASK;
             int lastIndex = Math.min(length + APPENDED_RECORD_BYTES, BlockPool.getBlockBytes(length) - 2);
+            addresses[addressCount++] = BlockPool.getAddress(pageBlock, getFieldIndex(0, PAGE_SEQUENCE));
             addresses[addressCount] = BlockPool.getAddress(block, 0);
             addresses[addressCount + 1] = BlockPool.getAddress(block, length - 1);
             addresses[addressCount + 2] = BlockPool.getAddress(block, lastIndex);

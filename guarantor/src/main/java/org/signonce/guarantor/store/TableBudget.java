@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Keeps a table within {@code max_table_bytes}, whatever adds to it: votes, replication, copies or a replay. While the table is
- * nearly full, a cursor cycles through its locks and coalesces records. The work is in proportion to the table's growth, so
+ * nearly full, a cursor cycles through its locks, frees unused slots and coalesces records. The work is in proportion to the table's growth, so
  * there is no long pause. The fuller the table is, the more useful are the records that it gives up.
  */
 public final class TableBudget {
@@ -24,6 +24,8 @@ public final class TableBudget {
 
     /** In the units of {@link LockSegment#estimateVisitCost}. */
     private static final long COST_PER_ADDED_BYTE = 2;
+
+    private static final long COPIED_BYTES_PER_COST = 32;
 
     /** A refused vote adds no byte, but its work must let the table drain. */
     private static final long COST_PER_REFUSAL = 256;
@@ -119,7 +121,11 @@ public final class TableBudget {
                 continue;
             }
             long segmentId = RecordTable.getSegmentId(segment);
-            int slot = segmentId == cursor.segmentId() ? cursor.slot() : 0;
+            if (segment.isWorthCompacting()) {
+                compactSegment(segment, firstStageSteps);
+                continue;
+            }
+            int slot = segment.findStartSlot(cursor);
             int slotLimit = segment.getSlots().getSlotLimit();
             for (; slot < slotLimit && remainingCost > 0 && exceedsSteps(firstStageSteps); slot++) {
                 remainingCost -= segment.estimateVisitCost(slot);
@@ -132,10 +138,21 @@ public final class TableBudget {
                     locks.add(segment.getSlots().getKey(slot));
                 }
             }
-            cursor = slot < slotLimit ? new ScanCursor(segmentId, slot) : new ScanCursor(segmentId + 1, 0);
+            cursor = slot < slotLimit ? segment.createCursor(slot) : new ScanCursor(segmentId + 1, 0);
         }
         remainingCost = Math.min(remainingCost, 0);
         return locks;
+    }
+
+    /** The segment keeps its records in this cycle, unless the live bytes alone are too many. */
+    private void compactSegment(LockSegment segment, int firstStageSteps) {
+        table.compactSegment(segment);
+        long copiedBytes = table.getAddedBytes() - chargedBytes;
+        chargedBytes += copiedBytes;
+        remainingCost -= copiedBytes / COPIED_BYTES_PER_COST;
+        if (table.getLiveBytes() <= computeThresholdBytes(maxBytes, firstStageSteps)) {
+            cursor = new ScanCursor(RecordTable.getSegmentId(segment) + 1, 0);
+        }
     }
 
     /** No coalescing frees the slots of removed locks, so those never cost the records of the taps in progress. */

@@ -56,6 +56,7 @@ class RecordTableDifferentialTest {
     private int largeThreshold;
     private int pageBytes;
     private boolean addsUnsignedRecords;
+    private boolean compactsSegments;
     private long nowSeconds = 1_000_000;
 
     static LongStream listSeeds() {
@@ -100,6 +101,29 @@ class RecordTableDifferentialTest {
         keepsEverySignedCoin(seed);
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsEverySignedCoinWhenSegmentsAreCompactedDuringScans(long seed) {
+        compactsSegments = true;
+        keepsEverySignedCoin(seed);
+    }
+
+    /** Frees the slot of a lock, so that the compaction moves the later ones. */
+    private void closeLockAndCompact(ExpectedLock lock) {
+        nowSeconds += 2 * LockState.EXACT_RETENTION_SECONDS;
+        settleLock(lock, new LockSettlement.Closed(lock.key, FALLBACK_TIME_MILLIS, List.of(lock.number)));
+        RecordTable table = getPrimary(lock).getTable();
+        LockSegment segment = table.findSegmentFrom(lock.key.partitionKey() >>> SlotArray.KEY_BITS);
+        if (segment != null) {
+            table.compactSegment(segment);
+        }
+        for (int count = 0; count < 2; count++) {
+            addLock();
+            SpendRecord.Range range = createRange(locks.getLast(), 0, 1);
+            voteFor(locks.getLast(), List.of(new SpendRecord(Hash.createRandom(random), List.of(range))));
+        }
+    }
+
     private void addUnsignedRecord(ExpectedLock lock) {
         long start = random.nextBoolean() ? lock.nextOffset : random.nextLong(lock.nextOffset + 1);
         SpendRecord.Range range = createRange(lock, start, random.nextInt(1, random.nextInt(10) == 0 ? 10_000 : 10));
@@ -112,6 +136,9 @@ class RecordTableDifferentialTest {
         ExpectedLock lock = chooseElement(locks);
         if (addsUnsignedRecords) {
             addUnsignedRecord(lock);
+        }
+        if (compactsSegments && locks.size() < 60 && random.nextInt(4) == 0) {
+            closeLockAndCompact(lock);
         }
         int choice = random.nextInt(100);
         if (choice < 45) {

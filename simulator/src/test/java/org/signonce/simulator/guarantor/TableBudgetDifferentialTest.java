@@ -164,6 +164,29 @@ class TableBudgetDifferentialTest {
 
     @Test
     void slotsOfRemovedLocksDisplaceNoRecentRecord() {
+        closeMostLocks();
+
+        for (int step = 0; step < 20; step++) {
+            requestVotes(100, /* hasCheaters= */ false);
+        }
+
+        assertThat(listExactSpends()).hasSize(2_000);
+    }
+
+    @Test
+    void slotsOfRemovedLocksDisplaceNoOlderRecord() {
+        closeMostLocks();
+
+        for (int step = 0; step < 20; step++) {
+            advanceClock(5);
+            requestVotes(100, /* hasCheaters= */ false);
+        }
+
+        assertThat(listExactSpends()).hasSize(2_000);
+    }
+
+    /** Leaves 30 locks, and free slots that exceed {@code MAX_BYTES}. */
+    private void closeMostLocks() {
         createStore(12_000, UNLIMITED_BYTES);
         for (int step = 0; step < 100; step++) {
             requestVotes(300, /* hasCheaters= */ false);
@@ -184,12 +207,6 @@ class TableBudgetDifferentialTest {
         assertThat(store.getTable().getLiveBytes()).isLessThan(MAX_BYTES / 4);
         locks.retainAll(keptLocks);
         signedSpends.clear();
-
-        for (int step = 0; step < 20; step++) {
-            requestVotes(100, /* hasCheaters= */ false);
-        }
-
-        assertThat(listExactSpends()).hasSize(2_000);
     }
 
     private void spendForTenMinutes() {
