@@ -784,7 +784,7 @@ paths:
       operationId: changeMerchants
       tags: [acquirer]
       summary: Create, change or revoke up to 1,000 merchants, and obtain their API keys
-      description: Needs the scope `write`. All items take effect or none, once for each `request_id`. An absent field stays as it is, and null removes it.
+      description: Needs the scope `write`. All items take effect or none, once for each `request_id`; only revocations can take effect earlier, with status 503. An absent field stays as it is, and null removes it.
       security: [{acquirerKey: []}]
       requestBody:
         required: true

@@ -285,7 +285,7 @@ and mark the entries that it supersedes.
 - [Repeated announcements used up the serials](bugs/repeated-announcements-use-up-serials.md)
 - [The votes of a repeated or refused certificate yielded no evidence](bugs/repeated-certificate-yields-no-evidence.md). **Superseded in part** by [A further certificate adds its equivocators to a claim](decisions/claims-of-further-certificates.md)
 - [A repeated operation named another batch](bugs/repeated-operation-named-another-batch.md)
-- [Repeated payments exhaust the heap of a gateway group (open)](bugs/repeated-payments-exhaust-the-heap.md)
+- [Repeated payments and restarts filled the table of payment IDs](bugs/repeated-payments-exhaust-the-heap.md)
 - [One `replace_key` request applied twice](bugs/replace-key-request-applied-twice.md)
 - [A primary could not replay the expiry of many holds](bugs/replay-of-expired-holds-exhausted-the-heap.md)
 - [TypeScript forgot a request ID seconds after its result](bugs/request-id-expired-early.md)
