@@ -322,9 +322,7 @@ public final class Controller {
         SlowNodeDetector detector = monitor.getSlowNodeDetector();
         List<String> slowNodeIds = detector.listSlowNodes();
         runner.listRunning().stream()
-                .filter(operation -> operation.isDispensable()
-                        && !Collections.disjoint(
-                                operation.getPlan().children().getFirst().nodeIds(), slowNodeIds))
+                .filter(operation -> operation.isDispensable() && involvesSlowNode(operation.getPlan()))
                 .forEach(operation -> runner.cancelOperation(operation, "a member is slow"));
         for (String slowNodeId : slowNodeIds) {
             for (ShardConfiguration shard : current.shards()) {
@@ -346,6 +344,12 @@ public final class Controller {
                 }
             }
         }
+    }
+
+    /** The pause of such a plan would wait for the slow node. */
+    private boolean involvesSlowNode(ReconfigurationPlan plan) {
+        List<String> slowNodeIds = monitor.getSlowNodeDetector().listSlowNodes();
+        return plan.children().stream().anyMatch(child -> !Collections.disjoint(child.nodeIds(), slowNodeIds));
     }
 
     /** A slow leader would add its delay to each step of every pause. Returns whether another node is about to lead. */
@@ -385,7 +389,8 @@ public final class Controller {
             return;
         }
         if (nowMillis >= nextRebalanceMillis) {
-            startIfPresent(OperationKind.REBALANCE, planner.planBalancingMove());
+            startIfPresent(
+                    OperationKind.REBALANCE, planner.planBalancingMove().filter(plan -> !involvesSlowNode(plan)));
         }
     }
 
