@@ -28,7 +28,14 @@ Several acquirers that fail together now share 288 MiB, which with the caches is
 
 One run on four cores of an overloaded machine, with the tester's 220,000 taps and 384 MiB. The list stayed at 78,305 spends and the heap at about 250 MiB, where the old code ran out of memory.
 The returns were slow: 159,000 taps were not back after 150 s, and the list was still full six minutes after the quorum's return. The primary used a whole core, settled about 130 returns a second and sealed a batch every 2.7 s.
-The cause is unknown. Starved cores and the repetitions of the refused reversals are the suspects.
+
+On five less busy cores, the same code returned all taps in 122 s, which is 1,800 a second, so most of that was the machine. The rest has three causes, by a profile of the primary:
+
+- Its heap stayed two thirds full, because terminals refilled the list. Collections paused it for 30 s.
+- Each of the eight inputs needs a new proof, and an insertion out of order into its lock's spent ranges. The prefetch read the whole leaf for each, although only a split needs it.
+- A reversal that the list refused sent later taps of its lock through the prefetch for conflicts, for every input.
+
+The prefetch now does neither, and the [window of returns](../decisions/returning-in-bulk.md) counts inputs. That removed those parts of the profile, but one run still took 133 s, with 36 s of pauses. A run before that change, beside other work, took 170 s.
 
 ## Test
 

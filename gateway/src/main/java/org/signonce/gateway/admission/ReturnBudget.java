@@ -12,7 +12,7 @@ import org.signonce.runtime.Environment;
  * payments leave none, they get a reserved share of it, which grows as the oldest of them nears that deadline.
  *
  * <p>Refusing a payment only adds a return, so returns take more than {@link #MAX_RESERVED_RATIO} only through the advice, or once they are
- * overdue. From then on they take the rate that their deadline requires, as long as their rounds do not time out, and all spare capacity. See journal/decisions/cost-of-a-failed-tap.md.
+ * overdue. From then on they take the rate that their deadline requires, as long as their rounds do not time out, and all spare capacity. See journal/decisions/returning-in-bulk.md.
  */
 public final class ReturnBudget {
     /** Returns for each accepted payment. */
