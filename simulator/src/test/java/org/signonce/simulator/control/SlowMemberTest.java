@@ -1,9 +1,11 @@
 package org.signonce.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -217,6 +219,21 @@ class SlowMemberTest {
 
         assertThat(countReplicas("n1")).isZero();
         assertThat(refusalCount).isZero();
+    }
+
+    @Test
+    void delaysVotesWhileABackupStallsOnce() {
+        startOperator(1, Map.of());
+        latenciesMillis.clear();
+        Duration stallTime = Duration.ofMillis(400);
+
+        operator.throttleNode(listShards().getFirst().getNodeIds().getLast(), stallTime, stallTime, stallTime);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(refusalCount).isZero();
+        expectFailure(
+                "a commit waits for a backup whose stall is shorter than the detection",
+                () -> assertThat(Collections.max(latenciesMillis)).isLessThan(300));
     }
 
     private static Environment removeDelayReports(Environment environment) {
