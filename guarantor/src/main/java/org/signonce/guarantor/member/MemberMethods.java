@@ -70,6 +70,10 @@ public final class MemberMethods {
     public static final Method<ChangeSummaryRequest, RangeSummary> SUMMARIZE_CHANGES = createMethod(
             152, "summarize_changes", Codec.of(ChangeSummaryRequest::readFrom), Codec.of(RangeSummary::readFrom));
 
+    /** Makes a primary refuse the votes for which a backup has no room. Since 0.6.0. */
+    public static final Method<TableLevelReport, Empty> REPORT_TABLE_LEVEL =
+            createMethod(153, "report_table_level", Codec.of(TableLevelReport::readFrom), Empty.CODEC);
+
     private MemberMethods() {}
 
     private static <Q, R> Method<Q, R> createMethod(int id, String name, Codec<Q> request, Codec<R> response) {

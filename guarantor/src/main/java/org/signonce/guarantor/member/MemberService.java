@@ -28,12 +28,14 @@ public final class MemberService {
     private final GuarantorConfig config;
     private final LockStore store;
     private final ReplicaSet replicas;
+    private final TableLevelReporter levelReporter;
 
     public MemberService(Environment environment, GuarantorConfig config, LockStore store, ReplicaSet replicas) {
         this.environment = environment;
         this.config = config;
         this.store = store;
         this.replicas = replicas;
+        this.levelReporter = new TableLevelReporter(environment, store, replicas);
     }
 
     public void start() {
@@ -58,6 +60,8 @@ public final class MemberService {
                 (_, request, responder) -> handleGetInstallSequence(request, responder));
         network.register(
                 MemberMethods.SUMMARIZE_CHANGES, (_, request, responder) -> handleSummarizeChanges(request, responder));
+        network.register(
+                MemberMethods.REPORT_TABLE_LEVEL, (_, report, responder) -> handleTableLevel(report, responder));
         network.register(MemberMethods.PUBLISH_MAP, (_, map, responder) -> {
             replicas.applyMap(map);
             responder.respond(Empty.INSTANCE);
@@ -73,8 +77,18 @@ public final class MemberService {
         replica.raiseCommittedFloor(request.committedFloorMillis());
         if (!refuseIfOverloaded(responder)) {
             store.write(request.entry());
+            levelReporter.reportIfFuller();
             store.awaitDurable(() -> acknowledgeWrite(replica, responder));
         }
+    }
+
+    private void handleTableLevel(TableLevelReport report, Responder<Empty> responder) {
+        Replica replica = replicas.findReplica(report.shardId());
+        ShardPrimary primary = replica == null ? null : replica.getPrimary();
+        if (primary != null) {
+            primary.recordBackupLevel(report.level());
+        }
+        responder.respond(Empty.INSTANCE);
     }
 
     private void handleSettle(SettleRequest request, Responder<Empty> responder) {

@@ -10,6 +10,8 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +21,7 @@ import org.signonce.guarantor.map.ShardMap;
 import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.SpendRecord;
+import org.signonce.guarantor.store.TableLevel;
 import org.signonce.protocol.codec.Empty;
 import org.signonce.protocol.crypto.Hash;
 import org.signonce.protocol.rpc.ErrorCode;
@@ -72,6 +75,7 @@ public final class ShardPrimary {
     private final Deque<Write> queuedWrites = new ArrayDeque<>();
     private final List<Commit> commits = new ArrayList<>();
     private final Deque<Barrier> barriers = new ArrayDeque<>();
+    private final SortedMap<TableLevel, Long> expiryMillisByBackupLevel = new TreeMap<>();
     private final RecentSpendIds writtenSpendIds = new RecentSpendIds();
 
     /** Their records are in the table, so they are sent again once all members answer. Votes stop meanwhile. */
@@ -128,6 +132,17 @@ public final class ShardPrimary {
     /** Returns false while a backup is failing or the queue is full, so that callers can refuse before they validate. */
     public boolean isWritable() {
         return queuedSpendCount < config.maxQueuedSpends() && !isAnyMemberFailing();
+    }
+
+    /** Returns the highest level that a backup has recently reported. */
+    public TableLevel getBackupLevel() {
+        long nowMillis = environment.getMonotonicMillis();
+        expiryMillisByBackupLevel.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
+        return expiryMillisByBackupLevel.isEmpty() ? TableLevel.HAS_ROOM : expiryMillisByBackupLevel.lastKey();
+    }
+
+    void recordBackupLevel(TableLevel level) {
+        expiryMillisByBackupLevel.put(level, environment.getMonotonicMillis() + TableLevelReporter.VALIDITY.toMillis());
     }
 
     /** Makes {@code spends}, which are already in the lock table, durable on all members. */

@@ -176,13 +176,17 @@ public final class LockStore {
         enforceTableLimit();
     }
 
-    /** Returns whether the table has room for a vote for {@code spend}, which conflicts with no record. */
-    public boolean admitSpend(SpendRecord spend) {
-        if (budget.admitSpend(spend)) {
+    public TableLevel getTableLevel() {
+        return budget.getLevel();
+    }
+
+    /** Returns whether this table and the fullest backup's have room for a vote for {@code spend}, which conflicts with no record. */
+    public boolean admitSpend(SpendRecord spend, TableLevel backupLevel) {
+        if (budget.admitSpend(spend, backupLevel)) {
             return true;
         }
         enforceTableLimit();
-        return budget.admitSpend(spend);
+        return budget.admitSpend(spend, backupLevel);
     }
 
     /** Logs that records of {@code locks}, which are in the table, have been coalesced without a settlement. */

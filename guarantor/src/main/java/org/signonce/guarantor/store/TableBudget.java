@@ -73,16 +73,28 @@ public final class TableBudget {
         return computeThresholdBytes(maxBytes, SOFT_LIMIT_STEPS);
     }
 
-    /** Returns whether the table has room for {@code spend}, which conflicts with no record. A repeated vote needs none. */
-    boolean admitSpend(SpendRecord spend) {
+    TableLevel getLevel() {
         long liveBytes = table.getLiveBytes();
-        if (liveBytes <= computeThresholdBytes(maxBytes, NEW_LOCK_STEPS)) {
+        if (liveBytes > maxBytes) {
+            return TableLevel.REFUSES_NEW_RECORDS;
+        }
+        return liveBytes > computeThresholdBytes(maxBytes, NEW_LOCK_STEPS)
+                ? TableLevel.REFUSES_NEW_LOCKS
+                : TableLevel.HAS_ROOM;
+    }
+
+    /** See {@link LockStore#admitSpend}. A repeated vote needs no room. */
+    boolean admitSpend(SpendRecord spend, TableLevel backupLevel) {
+        TableLevel ownLevel = getLevel();
+        TableLevel level = backupLevel.compareTo(ownLevel) > 0 ? backupLevel : ownLevel;
+        if (level == TableLevel.HAS_ROOM) {
             return true;
         }
         for (SpendRecord.Range range : spend.ranges()) {
             LockState state = table.findLock(range.lock());
             if (state == null
-                    || (liveBytes > maxBytes && state.findOverlappingSpend(range.start(), range.end()) == null)) {
+                    || (level == TableLevel.REFUSES_NEW_RECORDS
+                            && state.findOverlappingSpend(range.start(), range.end()) == null)) {
                 remainingCost += COST_PER_REFUSAL;
                 return false;
             }

@@ -20,6 +20,7 @@ import org.signonce.guarantor.store.LockStore;
 import org.signonce.guarantor.store.RestrictionRecords;
 import org.signonce.guarantor.store.ReversalMarks;
 import org.signonce.guarantor.store.SpendRecord;
+import org.signonce.guarantor.store.TableLevel;
 import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.NetworkParameters;
 import org.signonce.protocol.Payment;
@@ -282,6 +283,7 @@ public final class VoteService {
         long timeSeconds = LockStore.getTimeSeconds(environment);
         List<SpendRecord> spends = new ArrayList<>();
         Set<SpendRecord> refusingRecords = new LinkedHashSet<>();
+        TableLevel backupLevel = primary.getBackupLevel();
         int[] validIndexes = pending.getCandidateIndexes();
         for (int index : validIndexes) {
             Payment payment = pending.getPayment(index);
@@ -297,7 +299,7 @@ public final class VoteService {
                     && (admission.isAnyLockClosed(pending.lockNumbers()[index]) || isRestricted(pending, index))) {
                 pending.refuse(index, RefusalCode.CONFLICT);
             }
-            if (pending.refusals()[index] == null && !store.admitSpend(spend)) {
+            if (pending.refusals()[index] == null && !store.admitSpend(spend, backupLevel)) {
                 pending.refuse(index, RefusalCode.OVERLOADED);
             }
             if (pending.isReversed()) {

@@ -22,6 +22,7 @@ import org.signonce.guarantor.store.LogEntry;
 import org.signonce.guarantor.store.ReversalMarks;
 import org.signonce.guarantor.store.ScanCursor;
 import org.signonce.guarantor.store.SpendRecord;
+import org.signonce.guarantor.store.TableLevel;
 import org.signonce.protocol.KeyRange;
 import org.signonce.protocol.LockNumber;
 import org.signonce.protocol.crypto.Hash;
@@ -230,7 +231,7 @@ class TableBudgetDifferentialTest {
             assertThat(store.getTable().findConflictingLock(range, spend.spendId()) != null)
                     .as("whether %s conflicts", range)
                     .isEqualTo(isSigned);
-            if (!isSigned && store.admitSpend(spend)) {
+            if (!isSigned && store.admitSpend(spend, TableLevel.HAS_ROOM)) {
                 signSpend(lock, spend);
                 batch.add(spend);
             } else if (!isSigned) {

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.guarantor.VoteOutcome;
+import org.signonce.guarantor.reconfiguration.ReconfigurationPlan;
 import org.signonce.guarantor.store.LockStore;
+import org.signonce.protocol.KeyRange;
+import org.signonce.protocol.PartitionKey;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.RefusalCode;
 import org.signonce.protocol.api.ledger.LedgerMethods;
@@ -95,12 +98,37 @@ class TableLimitTest extends OperatorFixture {
             requestVotes(spendEach(createLocks(10), 0));
         }
 
-        long backupBytes = getTableBytes("n1");
+        assertThat(getTableBytes("n1")).isBetween(MAX_TABLE_BYTES * 9 / 10, MAX_TABLE_BYTES + 1_000);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertRefused(RefusalCode.OVERLOADED, spendEach(createLocks(10), 0));
 
+        // The backup coalesces its records, and then has room for more locks.
+        simulation.runFor(Duration.ofSeconds(100));
+        assertVoted(spendEach(createLocks(10), 0));
+    }
+
+    @Test
+    void newMemberOfTwoShardsStaysWithinTheLimit() {
+        reconfigure(new ReconfigurationPlan(
+                List.of(getShard()),
+                List.of(
+                        new ReconfigurationPlan.Child(new KeyRange(0, PartitionKey.HASH_COUNT / 2), List.of("n0")),
+                        new ReconfigurationPlan.Child(
+                                new KeyRange(PartitionKey.HASH_COUNT / 2, PartitionKey.LIMIT), List.of("n1"))),
+                10_000));
+        client.prefetch(operator.getOperatorKey());
+        simulation.runFor(Duration.ofMillis(20));
+        for (int round = 0; round < 60; round++) {
+            requestVotes(spendEach(createLocks(10), 0));
+        }
         assertThat(getTableBytes("n0")).isBetween(MAX_TABLE_BYTES / 2, MAX_TABLE_BYTES + 1_000);
+
+        moveShard("n1");
+
+        long memberBytes = getTableBytes("n1");
         expectFailure(
-                "live locks that arrive by replication exceed max_table_bytes",
-                () -> assertThat(backupBytes).isLessThan(MAX_TABLE_BYTES + 1_000));
+                "live locks that arrive in a failover exceed max_table_bytes",
+                () -> assertThat(memberBytes).isLessThan(MAX_TABLE_BYTES + 1_000));
     }
 
     private long getTableBytes(String nodeId) {
