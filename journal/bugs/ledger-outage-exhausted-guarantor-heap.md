@@ -30,11 +30,8 @@ The cursor ranks records by their whole amounts, because only the sweep knows wh
 **A regression.** A second tester restarted a node after many locks had expired. The replay revived them, and their free slots then kept a table at 9% in the last stage, so 19 of 20 immediate retries got `conflict`.
 The last stage now counts only live bytes.
 
-**Still open.** A replay still revives expired locks, and can coalesce records for them. Their free slots can keep a table in the stage of 10 s, without an alert, until a checkpoint and a restart.
-Only a primary refuses, and only votes. Live locks that arrive by replication, a failover or statements can exceed the limit, and the pool's free blocks have no budget.
-`TableLimitTest.backupOfTwoShardsStaysWithinTheLimit` shows the first case, and is marked as expected to fail.
-The [sizing section](../../docs/operator-guide.md#sizing) lists each structure.
-A node that restarts after a long outage [votes only once it has read](../../docs/guarantor.md#settled-coins) the spends that the ledger has settled since. With 6.8 million inputs and all nodes on four cores, the replay took 30 s, and that reading had not ended 90 s later.
+**What remained** is in three other entries: [free slots](free-slots-displaced-records.md), [a full backup](backup-exceeded-table-limit.md) and [the catch-up after a restart](slow-catch-up-after-ledger-outage.md).
+A replay still revives expired locks, and can coalesce records for them. The pool's free blocks have no budget. The [sizing section](../../docs/operator-guide.md#sizing) lists each structure.
 
 **Tests.** `TableBudgetDifferentialTest` compares a store with the set of signed coins through restarts and moves, from one lock to more than fit, and replays a log that was written without a limit.
 `TableLimitTest` fills an operator, restarts it and sees it drain. `GuarantorScenarioTest` runs the random faults with full tables, and a mutant in `MutationTest` logs a deletion instead of the intervals.

@@ -39,7 +39,7 @@ Means over all nodes from 80 to 150 s, in percent of a core. The process has no 
 | 4 | 14,600 | 12 million | 48.7 | 42.3, 42.7 | 63.3 | 58.8, 59.1 |
 | 3 | 37,700 before, 36,900 after | 10 million | 65.7 | 58.1 | 81.2 | 77.5 |
 
-Each figure is one run, and none had a checkpoint. So three nodes can carry the load of a lost site on hosts at full speed, **but not at half speed**.
+With the copy positions that outlast epochs, the four nodes had 43.3 and 59.7. Each figure is one run, and none had a checkpoint. So three nodes can carry the load of a lost site on hosts at full speed, **but not at half speed**.
 
 ## What failed, or was not built
 

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.signonce.guarantor.member.ShardPrimary;
 import org.signonce.guarantor.store.LockKey;
@@ -53,9 +55,10 @@ final class PartitionFollower {
     private static final int MAX_RECORDS_PER_WRITE = 1024;
 
     /** The shard does not vote then, and each write waits for an fsync. Other shards of the node still vote. */
-    private static final int MAX_RECORDS_PER_OVERDUE_WRITE = 4096;
+    private static final int MAX_RECORDS_PER_OVERDUE_WRITE = 2048;
 
-    private record ExportQuery(long height, int cursor, List<Integer> committeeIds) {}
+    /** A ledger that settles the backlog of an outage takes up to a second for each page of an export. */
+    private static final int MAX_CONCURRENT_EXPORTS = 4;
 
     /** The page has every spend that had its receipt before {@code requestMillis}, unless it has more. */
     private record FeedReply(SpendFeedPage page, long requestMillis) {}
@@ -67,13 +70,15 @@ final class PartitionFollower {
     private final KeyRange keys;
     private final ExportReader exports;
     private final ReadAhead<SpendFeedCursor, FeedReply> feedPages = new ReadAhead<>(this::readFeed);
-    private final ReadAhead<ExportQuery, ExportReader.Page> exportPages;
+
+    /** The batches whose exports are being read, each with its number of consecutive failures. */
+    private final SortedMap<Long, Long> failureCountsByExportHeight = new TreeMap<>();
 
     private List<Integer> committeeIds;
     private SpendFeedCursor cursor;
 
-    /** The batches from {@code gapHeight} to below {@code gapEndHeight} remain to be read from their exports. */
-    private long gapHeight;
+    /** The exports of the batches from {@code nextExportHeight} to below {@code gapEndHeight} have not been started. */
+    private long nextExportHeight;
 
     private long gapEndHeight;
     private long pollMillis;
@@ -84,7 +89,6 @@ final class PartitionFollower {
     private boolean isFirstPollAfterOutage;
     private boolean hasMorePages;
     private long pollFailureCount;
-    private long exportFailureCount;
 
     PartitionFollower(SpendFollower.Context context, ShardPrimary primary, int partition) {
         this.context = context;
@@ -93,8 +97,6 @@ final class PartitionFollower {
         this.partition = partition;
         this.keys = primary.getConfiguration().range();
         this.exports = new ExportReader(environment, context.directory(), partition, keys);
-        this.exportPages = new ReadAhead<>(
-                (query, callback) -> exports.readPage(query.height(), query.cursor(), query.committeeIds(), callback));
         committeeIds = SpendFeedMethods.listFollowedIds(context.directory().committees(), context.operator());
         FeedProgress progress = context.progress().get(partition, keys);
         cursor = SpendFeedCursor.of(progress.position());
@@ -121,7 +123,9 @@ final class PartitionFollower {
 
     private boolean hasReadableBacklog() {
         return pollFailureCount < MIN_LEDGER_OUTAGE_FAILURES
-                && (hasMorePages || (hasGap() && exportFailureCount < MIN_LEDGER_OUTAGE_FAILURES));
+                && (hasMorePages
+                        || failureCountsByExportHeight.values().stream()
+                                .anyMatch(count -> count < MIN_LEDGER_OUTAGE_FAILURES));
     }
 
     /** Returns whether the shard was out of service and has no answer since, also before a poll has noticed the outage. */
@@ -205,8 +209,9 @@ final class PartitionFollower {
 
     private void finishPoll(long intervalMillis) {
         if (hasCommittees()) {
-            SpendFeedPosition position =
-                    hasGap() ? cursor.committed().min(new SpendFeedPosition(gapHeight, 0)) : cursor.committed();
+            SpendFeedPosition position = hasGap()
+                    ? cursor.committed().min(new SpendFeedPosition(failureCountsByExportHeight.firstKey(), 0))
+                    : cursor.committed();
             long wallMillis = environment.getWallMillis() - getLagMillis();
             context.progress().merge(new FeedProgress(partition, keys, position, Math.max(0, wallMillis)));
         }
@@ -215,49 +220,67 @@ final class PartitionFollower {
     }
 
     private boolean hasGap() {
-        return gapHeight < gapEndHeight;
+        return !failureCountsByExportHeight.isEmpty();
     }
 
     private void addGap(long firstHeight, long endHeight) {
-        boolean isReading = hasGap();
         gapEndHeight = Math.max(gapEndHeight, endHeight);
-        if (!isReading) {
+        if (!hasGap()) {
             // A reopened shard refuses all older locks.
             long reopenHeight = primary.getConfiguration().minLockHeight() - LOCK_HEIGHT_MARGIN;
-            gapHeight = Math.max(Math.max(firstHeight, reopenHeight), exports.getOldestRelevantHeight(endHeight));
-            readExport(0);
+            nextExportHeight =
+                    Math.max(Math.max(firstHeight, reopenHeight), exports.getOldestRelevantHeight(endHeight));
+        }
+        startExports();
+    }
+
+    private void startExports() {
+        nextExportHeight = Math.max(nextExportHeight, getProgressHeight());
+        while (failureCountsByExportHeight.size() < MAX_CONCURRENT_EXPORTS && nextExportHeight < gapEndHeight) {
+            failureCountsByExportHeight.put(nextExportHeight, 0L);
+            readExport(nextExportHeight++, 0);
         }
     }
 
-    private void readExport(int exportCursor) {
-        if (exportCursor == 0) {
-            // A node with an empty disk learns the progress from its peers only after its first poll.
-            gapHeight = Math.max(
-                    gapHeight,
-                    context.progress().get(partition, keys).position().height());
-        }
-        if (primary.isSealed() || !hasGap()) {
+    /** A node with an empty disk learns the progress from its peers only after its first poll. */
+    private long getProgressHeight() {
+        return context.progress().get(partition, keys).position().height();
+    }
+
+    private void readExport(long height, int exportCursor) {
+        if (primary.isSealed()) {
             return;
         }
-        exportPages.readPage(new ExportQuery(gapHeight, exportCursor, committeeIds), result -> {
-            exportFailureCount = result instanceof CallResult.Success ? 0 : exportFailureCount + 1;
+        if (height < getProgressHeight()) {
+            finishExport(height);
+            return;
+        }
+        exports.readPage(height, exportCursor, committeeIds, result -> {
             switch (result) {
-                case CallResult.Success<ExportReader.Page>(ExportReader.Page page) -> handleExport(page);
-                case CallResult.Failure<ExportReader.Page> _ ->
-                    environment.schedule(Duration.ofMillis(POLL_INTERVAL_MILLIS), () -> readExport(exportCursor));
+                case CallResult.Success<ExportReader.Page>(ExportReader.Page page) -> handleExport(height, page);
+                case CallResult.Failure<ExportReader.Page> _ -> {
+                    failureCountsByExportHeight.merge(height, 1L, Long::sum);
+                    environment.schedule(
+                            Duration.ofMillis(POLL_INTERVAL_MILLIS), () -> readExport(height, exportCursor));
+                }
             }
         });
     }
 
-    private void handleExport(ExportReader.Page page) {
-        long nextHeight = gapHeight + (page.nextCursor() == 0 ? 1 : 0);
-        if (nextHeight < gapEndHeight) {
-            exportPages.prefetchPage(new ExportQuery(nextHeight, page.nextCursor(), committeeIds));
-        }
+    private void handleExport(long height, ExportReader.Page page) {
+        failureCountsByExportHeight.put(height, 0L);
         addRanges(page.ranges().stream().map(this::withKnownFallbackTime).toList(), () -> {
-            gapHeight = nextHeight;
-            readExport(page.nextCursor());
+            if (page.nextCursor() == 0) {
+                finishExport(height);
+            } else {
+                readExport(height, page.nextCursor());
+            }
         });
+    }
+
+    private void finishExport(long height) {
+        failureCountsByExportHeight.remove(height);
+        startExports();
     }
 
     /** An export gives only an upper bound, which would postpone the deletion of a known lock. */

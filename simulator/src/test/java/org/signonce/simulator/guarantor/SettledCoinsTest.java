@@ -145,6 +145,32 @@ class SettledCoinsTest {
         assertThat(requestVote(4, createPayment(lock, 100, 1))).isInstanceOf(VoteOutcome.Voted.class);
     }
 
+    @Test
+    void readsOtherExportsWhileOneFailsAndStillReadsThatOneAfterARestart() {
+        Predicate<Endpoint> isOperator = endpoint -> endpoint.organization().equals("operator-4");
+        List<Host> operatorHosts = stopHosts(isOperator);
+        Decision firstDecision = decide(createPayment(lock, 0, 1));
+        simulation.runFor(Duration.ofSeconds(10));
+        settle(lock, 1, 1);
+        simulation.runFor(Duration.ofSeconds(30));
+        stopHosts(partition.primary()::equals).forEach(Host::endOutage);
+        simulation.runFor(Duration.ofSeconds(5));
+        Cancellable loss = simulation
+                .getNetwork()
+                .dropMessages(message -> message.isRequest()
+                        && message.hasMethod(LedgerMethods.EXPORT_BATCH)
+                        && message.decodeRequest(LedgerMethods.EXPORT_BATCH).height() == firstDecision.height());
+
+        operatorHosts.forEach(Host::endOutage);
+        simulation.runFor(Duration.ofSeconds(40));
+        assertThat(awaitFinalOutcome(4, createPayment(lock, 1, 1))).isInstanceOf(VoteOutcome.Refused.class);
+
+        stopHosts(isOperator);
+        loss.cancel();
+        operatorHosts.forEach(Host::endOutage);
+        assertThat(awaitFinalOutcome(4, createPayment(lock, 0, 1))).isInstanceOf(VoteOutcome.Refused.class);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"ledger mirror", "ledger primary", "watchtower", "gateway"})
     void evidenceAppearsInTimeWithOneNodeDown(String role) {
@@ -240,9 +266,13 @@ class SettledCoinsTest {
     }
 
     private Outcome submit(Payment payment) {
+        return decide(payment).outcome();
+    }
+
+    private Decision decide(Payment payment) {
         CallResult<List<Decision>> result =
                 simulation.await(callback -> ledger.submitCertificates(List.of(certify(payment, 3)), callback));
-        return result.getOrThrow().getFirst().outcome();
+        return result.getOrThrow().getFirst();
     }
 
     private List<Host> stopHosts(Predicate<Endpoint> condition) {
