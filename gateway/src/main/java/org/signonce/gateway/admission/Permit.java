@@ -24,7 +24,7 @@ public final class Permit {
     /**
      * @param connectionId distinguishes callers that have no credential
      * @param followedPercent the share of its taps that the terminal takes, or 0 if it states none
-     * @param arrivalMillis the monotonic time at which the request reached this machine
+     * @param arrivalMillis the monotonic time from which the request has waited for this process
      */
     public Permit(
             PaymentRequest request, long connectionId, int followedPercent, long arrivalMillis, long deadlineMillis) {

@@ -114,6 +114,11 @@ final class Exchange {
         return connection.getId();
     }
 
+    /** Returns the time from which the request has waited only for this process, and not for an earlier one of its connection. */
+    long getReadyNanos() {
+        return Math.max(arrivalNanos, connection.getReadyNanos());
+    }
+
     long getArrivalNanos() {
         return arrivalNanos;
     }

@@ -84,6 +84,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** The end of the last delay after a refusal. That delay must not pass for a queue. */
     private long resumeNanos = Long.MIN_VALUE;
 
+    /** The end of the last exchange, for which a pipelined request has waited. */
+    private long readyNanos = Long.MIN_VALUE;
+
     private enum State {
         READING,
         RESPONDING,
@@ -135,6 +138,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     long getId() {
         return id;
+    }
+
+    long getReadyNanos() {
+        return readyNanos;
     }
 
     long getWallMillis() {
@@ -203,6 +210,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         state = State.READING;
+        readyNanos = environment.getMonotonicNanos();
         deadlineMillis = Long.MAX_VALUE;
         handlePipelined();
     }

@@ -227,7 +227,11 @@ final class SubmissionHandlers {
     private void submitPayment(
             Exchange exchange, int followedPercent, PaymentRequest request, Consumer<SubmissionResult> callback) {
         payments.submitPayment(
-                new PaymentOrigin(exchange.getConnectionId(), exchange.getArrivalNanos(), followedPercent),
+                new PaymentOrigin(
+                        exchange.getConnectionId(),
+                        exchange.getArrivalNanos(),
+                        exchange.getReadyNanos(),
+                        followedPercent),
                 request,
                 new PaymentListener() {
                     @Override

@@ -225,7 +225,7 @@ public final class PaymentService {
         }
         long deadlineMillis = getDeadlineMillis(request, origin.getArrivalMillis());
         var permit = new Permit(
-                request, origin.connectionId(), origin.followedPercent(), origin.getArrivalMillis(), deadlineMillis);
+                request, origin.connectionId(), origin.followedPercent(), origin.getReadyMillis(), deadlineMillis);
         if (!admission.tryAdmit(permit, nowMillis)) {
             return Validation.ofRefusal(RefusalCode.OVERLOADED);
         }

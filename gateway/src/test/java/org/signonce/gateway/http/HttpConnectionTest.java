@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +52,8 @@ class HttpConnectionTest {
             .build();
     private final CompletableFuture<HttpConnection> connection = new CompletableFuture<>();
     private final AtomicLong clockOffsetMillis = new AtomicLong();
+    private final List<Long> readyTimesNanos = new CopyOnWriteArrayList<>();
+    private final List<Long> responseTimesNanos = new CopyOnWriteArrayList<>();
     private volatile EventLoop ioThread;
     private Socket socket;
     private BufferedReader reader;
@@ -60,6 +63,11 @@ class HttpConnectionTest {
         Router router = new Router().addRoute(HttpMethod.GET, "/{id}", request -> exchange -> {
             exchange.setAdmitPercent(request.head().headers().getInt("Test-Percent"));
             exchange.sendBytes(Integer.parseInt(request.pathId()), "text/plain", new byte[0]);
+        });
+        router.addRoute(HttpMethod.GET, "/a/times", _ -> exchange -> {
+            readyTimesNanos.add(exchange.getReadyNanos());
+            responseTimesNanos.add(environment.getMonotonicNanos());
+            exchange.sendBytes(200, "text/plain", new byte[0]);
         });
         router.addRoute(HttpMethod.GET, "/a/stream", _ -> exchange -> {
             exchange.startStream("text/plain");
@@ -168,6 +176,17 @@ class HttpConnectionTest {
         assertThat(readHead()).doesNotContain("signonce-admit-percent", "retry-after");
         assertThat(readHead()).contains("signonce-admit-percent: 40").doesNotContain("retry-after");
         assertThat(readHead()).contains("signonce-admit-percent: 40", "retry-after: 1");
+    }
+
+    @Test
+    void waitBehindAnEarlierRequestOfTheConnectionIsNoWaitForTheProcess() throws IOException {
+        String request = "GET /a/times HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer " + apiKey + "\r\n\r\n";
+
+        socket.getOutputStream().write(request.repeat(2).getBytes(US_ASCII));
+        readHead();
+        readHead();
+
+        assertThat(readyTimesNanos.getLast()).isGreaterThan(responseTimesNanos.getFirst());
     }
 
     @Test

@@ -41,8 +41,13 @@ public final class InboundConnections {
     /** A connection counts as starting for this long on its thread's timer, which is late while the thread is behind. */
     private static final long START_MILLIS = 1;
 
-    /** Replaces that time while the process is saturated, so that a server then makes at most 32 handshakes a second. */
-    private static final long SATURATED_START_MILLIS = 250;
+    /** While the process is saturated, that time grows until a server's handshakes take this share of one thread. */
+    private static final double SATURATED_TIME_SHARE = 0.25;
+
+    /** However slow its handshakes are, a server makes 100 a second. */
+    private static final long MAX_START_MILLIS = 80;
+
+    private static final double HANDSHAKE_GAIN = 0.1;
 
     private static final long SATURATION_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -53,6 +58,7 @@ public final class InboundConnections {
     private final EvictionOrder<Channel> evictableChannels = new EvictionOrder<>();
     private final SequencedMap<Channel, InputRecorder> unidentifiedChannels = new LinkedHashMap<>();
     private int openCount;
+    private double meanHandshakeMillis;
     private volatile long saturatedUntilNanos = System.nanoTime();
 
     /** The accepted connections that have not reached their thread yet. */
@@ -131,10 +137,20 @@ public final class InboundConnections {
             var _ = channel.close();
             return;
         }
-        long startMillis = saturatedUntilNanos - System.nanoTime() > 0 ? SATURATED_START_MILLIS : START_MILLIS;
-        var _ = channel.eventLoop().schedule(finishStart, startMillis, TimeUnit.MILLISECONDS);
+        var _ = channel.eventLoop().schedule(finishStart, computeStartMillis(), TimeUnit.MILLISECONDS);
         NettyChannels.enableKeepAlive(channel);
         acceptor.accept(channel);
+    }
+
+    private synchronized long computeStartMillis() {
+        long pacedMillis = Math.round(MAX_STARTING_CONNECTIONS * meanHandshakeMillis / SATURATED_TIME_SHARE);
+        return saturatedUntilNanos - System.nanoTime() > 0
+                ? Math.clamp(pacedMillis, START_MILLIS, MAX_START_MILLIS)
+                : START_MILLIS;
+    }
+
+    private synchronized void recordHandshake(long durationNanos) {
+        meanHandshakeMillis += HANDSHAKE_GAIN * (durationNanos / 1e6 - meanHandshakeMillis);
     }
 
     private synchronized void addStartingCount(Channel server, int delta) {
@@ -190,13 +206,19 @@ public final class InboundConnections {
         updateAccepting();
     }
 
-    private static final class InputRecorder extends ChannelInboundHandlerAdapter {
+    /** A connection's first input is the client's hello, whose answer takes most of a handshake's time. */
+    private final class InputRecorder extends ChannelInboundHandlerAdapter {
         volatile long lastInputNanos = System.nanoTime();
+        private boolean hasInput;
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             lastInputNanos = System.nanoTime();
             context.fireChannelRead(message);
+            if (!hasInput) {
+                hasInput = true;
+                recordHandshake(System.nanoTime() - lastInputNanos);
+            }
         }
     }
 }
