@@ -4,6 +4,8 @@
 
 **Cause.** A cursor over two batches ahead of the ledger counted as invented, but `from` can select any batch.
 
-**Fix.** The start of any batch is a valid position. A position inside a future batch is still refused.
+**Fix.** A cursor may also be as far ahead as the gateway's clock. One from a `from` in the future still needs that parameter until its time.
+
+**What failed.** The first fix accepted the start of any batch. A second tester showed that most real cursors have that form, so a cursor of an older network silently skipped events.
 
 **Test.** `EventFeedTest`.

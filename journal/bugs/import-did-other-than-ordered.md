@@ -21,3 +21,5 @@ Of 67 variants of a sample, as spreadsheets and people save them, none was misre
 **Cost.** A revocation is sent twice, and the second time changes nothing.
 
 **Tests.** `RegistryFileTest`, `AcquirerApiTest.importAppliesEachRevocationOnceBesideARefusedOne`, `importGivesNoMerchantTheKeyFileOfAnEarlierOne` and `importSendsItsRevocationsWhateverHappensToOtherRows`.
+
+**After a short outage.** A further tester had a gateway group return while the command retried. The second pass then sent a merchant's change first, and its refusal ended the import before the terminals' revocations. A refused change now stops only the later changes. The test is `ImportRequestsTest`.

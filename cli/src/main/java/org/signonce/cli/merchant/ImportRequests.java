@@ -23,6 +23,12 @@ final class ImportRequests {
     /** One item of a request, and the index of its row. */
     record Item(int rowIndex, boolean isTerminal, boolean isRevocation, RegistryChange change) {}
 
+    @FunctionalInterface
+    interface Sender {
+        List<RegistryEntry> sendChanges(boolean isTerminal, String requestId, List<RegistryChange> changes)
+                throws InterruptedException;
+    }
+
     /** The codes of a refusal that one item causes, and that is final for the request's ID. */
     private static final Set<String> ITEM_REFUSALS =
             Set.of("unknown_merchant", "reference_reused", "invalid_parameter");
@@ -63,7 +69,10 @@ final class ImportRequests {
      * sent once before any request is repeated.
      */
     List<RegistryEntry> sendAll(ApiClient client) throws InterruptedException {
-        var singlePass = new AcquirerClient(client.withoutRetries());
+        return sendAll(createSender(client.withoutRetries()), createSender(client));
+    }
+
+    List<RegistryEntry> sendAll(Sender singlePass, Sender retrying) throws InterruptedException {
         for (Request request : requests) {
             try {
                 if (request.isRevocation()) {
@@ -73,14 +82,21 @@ final class ImportRequests {
                 // The second pass repeats the request, and reports a failure that lasts.
             }
         }
-        try {
-            for (Request request : requests) {
-                if (request.isRevocation() || refusalsByItem.isEmpty()) {
-                    sendRequest(new AcquirerClient(client), request);
+        ApiCallException changeRefusal = null;
+        for (Request request : requests) {
+            try {
+                if (request.isRevocation() || (changeRefusal == null && refusalsByItem.isEmpty())) {
+                    sendRequest(retrying, request);
                 }
+            } catch (ApiCallException exception) {
+                if (request.isRevocation() || exception.getKind() == ApiCallException.Kind.RETRYABLE) {
+                    throw appendStates(exception);
+                }
+                changeRefusal = exception;
             }
-        } catch (ApiCallException exception) {
-            throw appendStates(exception);
+        }
+        if (changeRefusal != null) {
+            throw appendStates(changeRefusal);
         }
         if (!refusalsByItem.isEmpty()) {
             throw appendStates(refusalsByItem.firstEntry().getValue());
@@ -88,27 +104,33 @@ final class ImportRequests {
         return items.stream().map(entriesByItem::get).toList();
     }
 
+    private static Sender createSender(ApiClient client) {
+        var acquirer = new AcquirerClient(client);
+        return (isTerminal, requestId, changes) -> isTerminal
+                ? acquirer.changeTerminals(requestId, changes)
+                : acquirer.changeMerchants(requestId, changes);
+    }
+
     /** A request applies all of its items or none, so refused revocations are halved until each refusal has one item. */
-    private void sendRequest(AcquirerClient acquirer, Request request) throws InterruptedException {
-        ApiCallException refusal = trySend(acquirer, request);
+    private void sendRequest(Sender sender, Request request) throws InterruptedException {
+        ApiCallException refusal = trySend(sender, request);
         int size = request.items().size();
         if (refusal != null && size > 1) {
-            sendRequest(acquirer, request.selectPart(0, size / 2));
-            sendRequest(acquirer, request.selectPart(size / 2, size));
+            sendRequest(sender, request.selectPart(0, size / 2));
+            sendRequest(sender, request.selectPart(size / 2, size));
         } else if (refusal != null) {
             refusalsByItem.put(request.items().getFirst(), refusal);
         }
     }
 
     /** Returns the refusal that an item of a revocation has caused, or null after status 200. */
-    private @Nullable ApiCallException trySend(AcquirerClient acquirer, Request request) throws InterruptedException {
+    private @Nullable ApiCallException trySend(Sender sender, Request request) throws InterruptedException {
         sentItems.addAll(request.items());
         List<RegistryChange> changes =
                 request.items().stream().map(Item::change).toList();
         try {
-            List<RegistryEntry> entries = request.items().getFirst().isTerminal()
-                    ? acquirer.changeTerminals(request.id(), changes)
-                    : acquirer.changeMerchants(request.id(), changes);
+            List<RegistryEntry> entries =
+                    sender.sendChanges(request.items().getFirst().isTerminal(), request.id(), changes);
             for (int index = 0; index < entries.size(); index++) {
                 entriesByItem.put(request.items().get(index), entries.get(index));
             }

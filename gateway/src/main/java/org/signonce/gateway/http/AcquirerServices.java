@@ -129,7 +129,7 @@ final class AcquirerServices {
                         gateway::getReversalKey,
                         environment.getStorage().createIoQueue()),
                 merchant -> gateway.getMerchantRegistry().isRegistered(merchant, environment.getMonotonicMillis()));
-        var hooks = new WebhookHandlers(environment, ledger, access, names, webhooks, tokens, policy);
+        var hooks = new WebhookHandlers(environment, ledger, feed, access, names, webhooks, tokens, policy);
         String base = "/v1/acquirer";
         // These requests check their key after a refresh of the table, so a revocation also works in a group that lacks
         // two gateways.

@@ -1,5 +1,7 @@
 package org.signonce.gateway.http;
 
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -14,14 +16,18 @@ import org.signonce.protocol.api.ledger.PartitionStatus;
 import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.protocol.api.ledger.PaymentFeedQuery;
 import org.signonce.protocol.crypto.PublicKey;
+import org.signonce.runtime.Environment;
 import org.signonce.runtime.rpc.CallResult;
 
 /** Serves the payment events of one merchant or of all, oldest first. */
-record EventFeed(LedgerClient ledger, LedgerEventSource source) {
+record EventFeed(Environment environment, LedgerClient ledger, LedgerEventSource source) {
     private static final int DEFAULT_LIMIT = 100;
 
     /** A partition can have this many batches beyond the sealed one. */
     private static final int MAX_UNSEALED_BATCHES = 2;
+
+    /** A client's present may be this far ahead of the gateway's clock. */
+    private static final Duration MAX_CLOCK_OFFSET = Duration.ofSeconds(5);
 
     Consumer<Exchange> prepareMerchantRead(ApiRequest request) {
         PublicKey merchant = request.requireMerchant();
@@ -42,11 +48,17 @@ record EventFeed(LedgerClient ledger, LedgerEventSource source) {
                 (query, callback) -> source.readAcquirerEvents(List.of(), partition, query, callback));
     }
 
-    /** Returns whether no page can have returned {@code cursor} yet. The parameter {@code from} can select the start of any batch. */
-    static boolean isInFuture(EventCursor cursor, PartitionStatus progress) {
-        return cursor.positions().stream()
-                .anyMatch(position -> position.height() > progress.getSealedHeight() + MAX_UNSEALED_BATCHES
-                        && !position.equals(PaymentEvent.Position.createStartOfBatch(position.height())));
+    /**
+     * Returns whether no page can have returned {@code cursor} yet, unless its request started at {@code fromHeight}. A page that starts at the
+     * present is ahead of the ledger while ledger time is behind the clock.
+     */
+    boolean isInFuture(EventCursor cursor, PartitionStatus progress, long fromHeight) {
+        long clockHeight = ledger.getRouting()
+                .directory()
+                .parameters()
+                .getFirstHeightAtOrAfter(environment.getWallMillis() + MAX_CLOCK_OFFSET.toMillis());
+        return Collections.max(cursor.positions()).height()
+                > Collections.max(List.of(progress.getSealedHeight() + MAX_UNSEALED_BATCHES, clockHeight, fromHeight));
     }
 
     private Consumer<Exchange> prepareRead(
@@ -60,7 +72,7 @@ record EventFeed(LedgerClient ledger, LedgerEventSource source) {
                 ? fields.parseString("cursor", text -> EventCursor.parse(ledger.getRouting(), text))
                 : EventCursor.createStartOfBatch(ledger.getRouting(), range.fromHeight());
         return exchange -> AccountHandlers.fetchProgress(ledger, exchange, progress -> {
-            if (isInFuture(start, progress)) {
+            if (isInFuture(start, progress, range.fromHeight())) {
                 exchange.sendError(PaymentListing.INVALID_CURSOR);
             } else {
                 reader.accept(

@@ -130,7 +130,8 @@ public final class HttpGatewayNode implements Node {
                 environment, notes, gateway.createLedgerClient(environment, REPORT_RETRY_TIMEOUT), limiter);
         var payouts = new PayoutHandler(environment, networkId, ledger, notes, limiter);
         var redemptions = new RedemptionHandler(directory.parameters(), ledger, limiter);
-        var feed = new EventFeed(ledger, new LedgerEventSource(environment, ledger, gateway::getReversalKey));
+        var feed =
+                new EventFeed(environment, ledger, new LedgerEventSource(environment, ledger, gateway::getReversalKey));
         var deferred = new DeferredHandlers(networkId, gateway.getDeferredService());
         Router router = new HoldHandlers(networkId, submissions, gateway.getCaptureService())
                 .addRoutes(new Router())

@@ -192,20 +192,25 @@ final class WebhookClient implements AutoCloseable {
 
     /** The address at which each host's next connection starts. Hosts may share a slot, which changes only their order. */
     private static final class AddressOrder {
-        private final AtomicIntegerArray startIndexes = new AtomicIntegerArray(4096);
+        private final AtomicIntegerArray failureCounts = new AtomicIntegerArray(4096);
 
         void skipAddresses(String host) {
-            startIndexes.addAndGet(getSlotIndex(host), ADDRESSES_PER_ATTEMPT);
+            failureCounts.incrementAndGet(getSlotIndex(host));
         }
 
         InetAddress[] rotateAddresses(String host, InetAddress[] addresses) {
             InetAddress[] rotated = addresses.clone();
-            Collections.rotate(Arrays.asList(rotated), -startIndexes.get(getSlotIndex(host)));
+            int skippedCount = ADDRESSES_PER_ATTEMPT * failureCounts.get(getSlotIndex(host));
+            if (addresses.length % ADDRESSES_PER_ATTEMPT == 0) {
+                // An address that accepts connections and never answers would otherwise always be first again.
+                skippedCount += skippedCount / addresses.length;
+            }
+            Collections.rotate(Arrays.asList(rotated), -skippedCount);
             return rotated;
         }
 
         private int getSlotIndex(String host) {
-            return Math.floorMod(host.toLowerCase(Locale.ROOT).hashCode(), startIndexes.length());
+            return Math.floorMod(host.toLowerCase(Locale.ROOT).hashCode(), failureCounts.length());
         }
     }
 

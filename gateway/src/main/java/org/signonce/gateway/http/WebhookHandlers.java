@@ -24,6 +24,7 @@ import org.signonce.runtime.Environment;
 record WebhookHandlers(
         Environment environment,
         LedgerClient ledger,
+        EventFeed feed,
         TableAccess access,
         NameAssigner names,
         WebhookStore store,
@@ -67,7 +68,7 @@ record WebhookHandlers(
                 ? fields.parseString("cursor", text -> EventCursor.parse(ledger.getRouting(), text))
                 : null;
         return exchange -> AccountHandlers.fetchProgress(ledger, exchange, progress -> {
-            if (cursor != null && EventFeed.isInFuture(cursor, progress)) {
+            if (cursor != null && feed.isInFuture(cursor, progress, 0)) {
                 exchange.sendError(PaymentListing.INVALID_CURSOR);
                 return;
             }

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Instant;
-import java.util.Collections;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.signonce.client.ledger.LedgerClient;
 import org.signonce.gateway.GatewayFixture;
 import org.signonce.gateway.feed.EventCursor;
 import org.signonce.gateway.http.SimulatedExchanges.Response;
-import org.signonce.protocol.api.ledger.PaymentEvent;
 import org.signonce.runtime.simulated.SimulatedMachine;
 
 /** A merchant reads its event feed from a simulated ledger. */
@@ -23,7 +21,9 @@ class EventFeedTest {
 
     private final LedgerClient ledger = new LedgerClient(exchanges.environment, fixture.directory);
     private final EventFeed feed = new EventFeed(
-            ledger, new LedgerEventSource(exchanges.environment, ledger, fixture.reversalKey::getPublicKey));
+            exchanges.environment,
+            ledger,
+            new LedgerEventSource(exchanges.environment, ledger, fixture.reversalKey::getPublicKey));
 
     @Test
     void acceptsItsOwnCursor() {
@@ -41,9 +41,8 @@ class EventFeedTest {
     }
 
     @Test
-    void refusesACursorInsideAFutureBatch() {
-        var cursor = new EventCursor(
-                Collections.nCopies(ledger.getRouting().getPartitionCount(), new PaymentEvent.Position(1_000, 1, 0)));
+    void refusesTheCursorOfAnOlderNetwork() {
+        EventCursor cursor = EventCursor.createStartOfBatch(ledger.getRouting(), 1_000);
 
         assertThat(readPage("cursor=" + cursor).status()).isEqualTo(PaymentListing.INVALID_CURSOR.status());
     }

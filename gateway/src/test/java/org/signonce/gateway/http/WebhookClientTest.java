@@ -17,12 +17,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.hc.client5.http.SystemDefaultDnsResolver;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.signonce.gateway.webhook.DestinationPolicy;
 
@@ -110,14 +112,17 @@ class WebhookClientTest {
         assertThat(lookupCount).hasValue(2);
     }
 
-    /** The first three addresses belong to a listener that never answers. */
-    @Test
-    void attemptAfterATimeoutStartsAtTheFourthAddress() throws IOException {
+    /** The first addresses belong to a listener that never answers. */
+    @ParameterizedTest
+    @CsvSource({"3, 1", "1, 2"})
+    void attemptAfterATimeoutStartsAtAnotherAddress(int silentCount, int healthyCount) throws IOException {
         InetAddress silentAddress = InetAddress.ofLiteral("127.0.0.2");
         var resolver = new SystemDefaultDnsResolver() {
             @Override
             public InetAddress[] resolve(String host) {
-                return new InetAddress[] {silentAddress, silentAddress, silentAddress, LOOPBACK};
+                return IntStream.range(0, silentCount + healthyCount)
+                        .mapToObj(index -> index < silentCount ? silentAddress : LOOPBACK)
+                        .toArray(InetAddress[]::new);
             }
         };
         URI url = createUrl("http://receiver.test", "/ok");
