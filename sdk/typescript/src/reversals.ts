@@ -11,8 +11,6 @@ const MAX_BATCH_SIZE = 128;
 const MAX_BATCH_PAYMENT_BYTES = 128 << 10;
 const FIRST_DELAY_MILLIS = 250;
 const MAX_DELAY_MILLIS = 2_000;
-/** Several failed taps show that those of other terminals fail too. Their reversals must not all arrive while the gateways recover. */
-const MAX_FAILURE_DELAY_MILLIS = 2_500;
 /** A gateway that answers `overloaded` only after this time has submitted the reversals, and the ledger is slow. */
 const SLOW_LEDGER_MILLIS = 1_500;
 
@@ -46,9 +44,7 @@ export class ReversalQueue {
   readonly #unsentPayments = new Set<Payment>();
   #isRunning = false;
   #isStopped = false;
-  /** Whether the next request is the first after a pause, and has only network failures. */
-  #mayPostpone = false;
-  /** While the network fails taps, their reversals share requests. */
+  /** The first reversal after a pause is sent at once, and the following ones share requests. */
   #nextRequestMillis = 0;
   /** The error that stopped the queue, which only a failed store causes. */
   failure: unknown;
@@ -63,12 +59,9 @@ export class ReversalQueue {
     return this.#payments.size;
   }
 
-  /** `isNetworkFailure` is whether the tap timed out or got a retryable refusal, as many others then do. */
-  add(payment: Payment, isNetworkFailure: boolean): void {
+  add(payment: Payment): void {
     this.#payments.add(payment);
     this.#unsentPayments.add(payment);
-    this.#mayPostpone =
-      isNetworkFailure && (this.#isRunning ? this.#mayPostpone : performance.now() >= this.#nextRequestMillis);
     if (this.#isRunning) return;
     this.#isRunning = true;
     this.#drainQueue().catch((error) => {
@@ -88,11 +81,6 @@ export class ReversalQueue {
         const backoffMillis = computeBackoffMillis(failureCount, FIRST_DELAY_MILLIS, MAX_DELAY_MILLIS);
         await sleepInBackground(Math.max(backoffMillis, this.#nextRequestMillis - performance.now()));
       }
-      const intervalMillis = computeRequestIntervalMillis(this.gateways.network.batchIntervalMillis);
-      if (this.#mayPostpone && this.#payments.size > 1) {
-        await sleepInBackground(Math.random() * Math.min(intervalMillis, MAX_FAILURE_DELAY_MILLIS));
-      }
-      this.#mayPostpone = false;
       if (this.#isStopped) return;
       const batch = this.#selectBatch(failureCount > 0);
       const { router } = this.gateways;
@@ -115,6 +103,7 @@ export class ReversalQueue {
       if (hasFailed || !hasProgress) failedGateways.push(gateway);
       // Once a second gateway has refused for overload, a prompt repetition would only add to that.
       if (reversed.length > 0 || (!hasFailed && failedGateways.length > 1)) {
+        const intervalMillis = computeRequestIntervalMillis(this.gateways.network.batchIntervalMillis);
         this.#nextRequestMillis = startMillis + intervalMillis * (0.5 + Math.random() / 2);
       }
       isGatewayOutdated ||= outcomes.some(indicatesOutdatedGateway);

@@ -38,7 +38,7 @@ import {
 import { paymentCodec } from "./payment-codec.js";
 import { createPersistenceError, requestPersistentStorage } from "./persistent-storage.js";
 import type { EvictionBackup } from "./platform.js";
-import { isRetryable, type RefusalCode } from "./refusals.js";
+import type { RefusalCode } from "./refusals.js";
 import { computeBackoffMillis, Deadline, retryUntil, sleepInBackground } from "./retry.js";
 import { ReversalQueue } from "./reversals.js";
 import { type Change, Store } from "./store.js";
@@ -487,8 +487,8 @@ export class Terminal {
     return this.#reversals.size + this.#activeTaps.size < MAX_INTENT_COUNT;
   }
 
-  #queueReversal(payment: Payment, isNetworkFailure = false): void {
-    this.#reversals.add(payment, isNetworkFailure);
+  #queueReversal(payment: Payment): void {
+    this.#reversals.add(payment);
     this.#backup?.set(payment.signedSpend.spend.paymentId.nonce, encode(paymentCodec, payment));
   }
 
@@ -540,9 +540,7 @@ export class Terminal {
     } finally {
       if (outcome?.kind !== "accepted") {
         this.#successors.recordFailure(seeds);
-        const code =
-          outcome?.kind === "refused" ? outcome.code : outcome?.kind === "pending" ? outcome.reason : undefined;
-        this.#queueReversal(payment, code === undefined || isRetryable(code));
+        this.#queueReversal(payment);
         await this.#store.write({ key: SEEDS_PREFIX + nonce });
       }
     }

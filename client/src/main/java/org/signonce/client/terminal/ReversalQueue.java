@@ -30,8 +30,6 @@ final class ReversalQueue {
     private static final int FIRST_ROUND_SIZE = 16;
     private static final Duration FIRST_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_DELAY = Duration.ofSeconds(2);
-    /** Several failed taps show that those of other terminals fail too. Their reversals must not all arrive while the gateways recover. */
-    private static final Duration MAX_FAILURE_DELAY = Duration.ofMillis(2_500);
     /** Spreads the reversals of an outage, which would otherwise all be waiting when the gateways resume. */
     private static final Duration MAX_OUTAGE_DELAY = Duration.ofSeconds(9);
     /** Later reversals drop their lock proofs, which are most of their memory. The gateway fetches them again. */
@@ -77,11 +75,8 @@ final class ReversalQueue {
 
     private long roundStartMillis;
 
-    /** While the network fails taps, their reversals share requests. */
+    /** While the network fails taps, the first reversal is sent at once and the following ones share requests. */
     private long nextRoundMillis = Long.MIN_VALUE;
-
-    /** Whether the pending round is the first after a pause, and has only network failures. */
-    private boolean mayPostpone;
 
     private boolean hasRoundFailed;
     /** Whether one of {@link #failedGateways} lacks the current reversal key or revocations. */
@@ -110,8 +105,6 @@ final class ReversalQueue {
     /** @param isNetworkFailure whether the tap timed out or got a retryable refusal, as many others then do */
     void add(long intentId, ReversalRequest request, boolean isNetworkFailure) {
         nextRoundMillis = isNetworkFailure ? nextRoundMillis : Long.MIN_VALUE;
-        mayPostpone = isNetworkFailure
-                && (isRoundPending ? mayPostpone : environment.getMonotonicMillis() >= nextRoundMillis);
         ReversalRequest queued = queue.size() < MAX_QUEUED_WITH_PROOFS
                 ? request
                 : new ReversalRequest(request.credential(), request.signedSpend(), List.of());
@@ -137,10 +130,9 @@ final class ReversalQueue {
 
     /** Gateways that seem down may still take reversals, so the round is only postponed. */
     private void startRound() {
-        if (router.areAllDown() || (mayPostpone && queue.size() > 1)) {
-            Duration maxDelay = router.areAllDown() ? MAX_OUTAGE_DELAY : MAX_FAILURE_DELAY;
+        if (router.areAllDown()) {
             environment.schedule(
-                    Duration.ofMillis(environment.getRandom().nextLong(maxDelay.toMillis())), this::sendRound);
+                    Duration.ofMillis(environment.getRandom().nextLong(MAX_OUTAGE_DELAY.toMillis())), this::sendRound);
         } else {
             sendRound();
         }
@@ -155,7 +147,6 @@ final class ReversalQueue {
                     encoded.intentId(),
                     new ByteReader(networkId, encoded.request()).readFully(ReversalRequest::readFrom)));
         }
-        mayPostpone = false;
         inFlightCount = batch.size();
         receiptCount = 0;
         submittedCount = 0;
