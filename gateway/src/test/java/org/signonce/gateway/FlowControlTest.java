@@ -70,6 +70,37 @@ class FlowControlTest {
                 () -> assertThat(minGoodputShare).isGreaterThan(0.9));
     }
 
+    /** With less headroom than at the normal load, the shoppers' retries last longer on every seed. */
+    @Test
+    void gatewaysNearTheirCapacityRecoverWithinTwoSecondsAfterAllPause() {
+        var fleet = new TerminalFleet(Bottleneck.GATEWAYS, IGNORE_ADVICE_SHARE);
+        pauseGateways(fleet);
+
+        fleet.runLoad(0.9, 2);
+        Interval recovered = fleet.runLoad(0.9, 2);
+        fleet.runLoad(0, 1);
+
+        assertThat(recovered.getSuccessRatio()).isGreaterThan(0.3);
+        expectFailure(
+                "over 1% of the taps still fail two seconds after all gateways have paused",
+                () -> assertThat(recovered.getSuccessRatio()).isGreaterThanOrEqualTo(0.99));
+    }
+
+    @Test
+    void keepsNineTenthsOfItsGoodputIfAFifthOfTheTerminalsIgnoreAdvice() {
+        var fleet = new TerminalFleet(Bottleneck.GATEWAYS, /* ignoreAdviceShare= */ 0.2);
+        fleet.runLoad(NORMAL_LOAD, 2);
+
+        Interval overload = fleet.runLoad(3, 5);
+        fleet.runLoad(0, 1);
+
+        double goodputShare = overload.getGoodputPerSecond() / Bottleneck.GATEWAYS.capacityPerSecond;
+        assertThat(goodputShare).isGreaterThan(0.4);
+        expectFailure(
+                "an overload costs over a tenth of the goodput",
+                () -> assertThat(goodputShare).isGreaterThan(0.9));
+    }
+
     /** The control, which shows that the simulation can find a collapse. */
     @Test
     void collapsesInAnOverloadIfNoTerminalFollowsAdvice() {
