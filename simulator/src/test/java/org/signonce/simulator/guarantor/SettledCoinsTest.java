@@ -151,10 +151,21 @@ class SettledCoinsTest {
         List<Host> operatorHosts = stopHosts(isOperator);
         Decision firstDecision = decide(createPayment(lock, 0, 1));
         simulation.runFor(Duration.ofSeconds(10));
-        settle(lock, 1, 1);
+        for (int offset = 1; offset < 100; offset++) {
+            settle(lock, offset, 1);
+        }
         simulation.runFor(Duration.ofSeconds(30));
         stopHosts(partition.primary()::equals).forEach(Host::endOutage);
         simulation.runFor(Duration.ofSeconds(5));
+        List<Long> requestedHeights = new ArrayList<>();
+        simulation.getNetwork().addObserver(message -> {
+            if (message.isRequest()
+                    && message.hasMethod(LedgerMethods.EXPORT_BATCH)
+                    && isOperator.test(message.source())) {
+                requestedHeights.add(
+                        message.decodeRequest(LedgerMethods.EXPORT_BATCH).height());
+            }
+        });
         Cancellable loss = simulation
                 .getNetwork()
                 .dropMessages(message -> message.isRequest()
@@ -165,6 +176,7 @@ class SettledCoinsTest {
         simulation.runFor(Duration.ofSeconds(40));
         assertThat(awaitFinalOutcome(4, createPayment(lock, 1, 1))).isInstanceOf(VoteOutcome.Refused.class);
 
+        assertThat(requestedHeights).contains(firstDecision.height());
         stopHosts(isOperator);
         loss.cancel();
         operatorHosts.forEach(Host::endOutage);
