@@ -35,7 +35,7 @@ and mark the entries that it supersedes.
 - [Every reported spend is compared with the ledger](decisions/comparing-votes-with-the-ledger.md)
 - [Connections behind a NAT, and host names](decisions/connections-behind-a-nat.md)
 - [Web console](decisions/console.md)
-- [The cost of a failed tap](decisions/cost-of-a-failed-tap.md)
+- [The cost of a failed tap](decisions/cost-of-a-failed-tap.md). **Superseded in part** by [Returning failed taps in bulk](decisions/returning-in-bulk.md)
 - [Default committees](decisions/default-committees.md)
 - [Deferred taps](decisions/deferred-taps.md)
 - [Payment IDs and claims in a group](decisions/duplicate-payment-ids.md). **Superseded in part** by [One home for each payment ID](decisions/payment-id-homes.md)
@@ -104,6 +104,7 @@ and mark the entries that it supersedes.
 - [Repeatable commands](decisions/repeatable-commands.md)
 - [Reserves and late refunds](decisions/reserves-and-late-refunds.md)
 - [Retries of accepted payments](decisions/retries-of-accepted-payments.md)
+- [Returning failed taps in bulk](decisions/returning-in-bulk.md)
 - [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md) and by [The cost of a failed tap](decisions/cost-of-a-failed-tap.md)
 - [Revoking a reversal key](decisions/reversal-key-revocation.md). **Superseded in part** by [One acquirer for each account](decisions/acquirer-identity.md)
 - [A reversal mark is a lock](decisions/reversal-marks.md)
@@ -116,6 +117,7 @@ and mark the entries that it supersedes.
 - [Simulating the whole network](decisions/simulation.md)
 - [Why single stalls failed taps](decisions/single-stalls.md)
 - [Why a gateway's restart fails taps](decisions/gateway-restarts.md)
+- [Replacing a slow member](decisions/slow-members.md)
 - [Small locks and closed locks](decisions/small-and-closed-locks.md)
 - [A failover and a restart with 40 million locks](decisions/standby-copies.md)
 - [A guarantor's background work yields to votes](decisions/background-work.md)
@@ -144,9 +146,11 @@ and mark the entries that it supersedes.
 - [A confirmed access change was lost with one disk](bugs/access-changes-on-one-disk.md)
 - [A gateway could start without a confirmed revocation](bugs/acquirer-table-missing-after-a-start.md)
 - [Adding a gateway group or a lane did harm](bugs/added-group-does-harm.md)
+- [A gateway never advised its terminals](bugs/advice-was-not-a-number.md)
 - [One operator's announcements stalled the ledger](bugs/announcement-flood-stalled-the-ledger.md)
 - [Clients sent an API key to another acquirer](bugs/api-key-sent-to-other-acquirer.md)
 - [The simulation's audit expected renewals that colluders refused](bugs/audit-expected-renewals-without-a-quorum.md)
+- [A backup's table exceeded its limit](bugs/backup-exceeded-table-limit.md)
 - [A browser evicted a terminal's pending reversals and a wallet's key](bugs/browser-evicts-stores.md). **Superseded in part** by [A browser's terminal requires persistent storage](decisions/persistent-storage-is-required.md)
 - [An administration command succeeded, and left an outage or a broken directory](bugs/bug-administration-leaves-an-outage.md)
 - [Commands: polluted stdout, wrong exit codes, Ctrl-C and typed files](bugs/bug-command-output-and-typed-files.md)
@@ -196,6 +200,7 @@ and mark the entries that it supersedes.
 - [A lock of another committee kept an operator from closing locks](bugs/foreign-locks.md)
 - [A guarantor forgot votes](bugs/forgotten-votes.md)
 - [Frame headers exhausted a node's heap](bugs/frame-headers.md)
+- [Free slots kept a nearly empty table coalescing recent records](bugs/free-slots-displaced-records.md)
 - [A frozen account was emptied through reversals](bugs/frozen-account-debited-by-reversals.md)
 - [A full disk emptied the shard map's files](bugs/full-disk-emptied-shard-map-files.md)
 - [The ledger halted on a full disk](bugs/full-ledger-disk.md)
@@ -219,6 +224,7 @@ and mark the entries that it supersedes.
 - [A wallet did not show a late reversal's debt](bugs/late-debt-not-shown.md)
 - [Evidence for an older spend was late or never published](bugs/late-evidence.md)
 - [A ledger partition that fell behind stayed behind](bugs/late-partition-stayed-late.md)
+- [Most failed taps returned late after an outage of the quorum](bugs/late-returns-after-a-quorum-outage.md)
 - [The money of failed taps returned late](bugs/late-returns.md)
 - [A leaked API key read a webhook's secret](bugs/leaked-key-read-webhook-secret.md)
 - [The ledger changed its answer to a repeated operation](bugs/ledger-changes-a-repeated-decision.md)
@@ -231,6 +237,7 @@ and mark the entries that it supersedes.
 - [Locks beyond a wallet's first 4,096 got no signed proof](bugs/locks-beyond-the-funds-query.md)
 - [A long log exhausted the file descriptors](bugs/log-descriptors.md)
 - [A wallet page's long polls blocked its other calls](bugs/long-polls-block-a-page.md)
+- [A longer distance counted as a queue](bugs/longer-distance-counted-as-a-queue.md)
 - [A lookup showed the shopper's spend before the tap had reached a gateway](bugs/lookups-need-the-merchants-word.md)
 - [TypeScript merges left under half of the balance spendable](bugs/merge-left-under-half.md)
 - [Wallets took the ledger's merged gaps for consumed coins](bugs/merged-gaps-counted-as-consumed.md)
@@ -253,6 +260,7 @@ and mark the entries that it supersedes.
 - [The pages gave false causes, and a history that did not add up](bugs/pages-give-true-causes.md)
 - [Programs read one passphrase differently](bugs/passphrases-differed-between-programs.md)
 - [A gateway's pause delayed reversals without an overload](bugs/pause-delayed-reversals.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
+- [A pause stopped all queries of a ledger primary](bugs/pause-stopped-the-ledgers-queries.md)
 - [One payment ID was charged twice](bugs/payment-id-charged-twice.md). **Superseded** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [`sendAll` with a changed list paid a recipient twice](bugs/payout-list-changed-under-one-id.md)
 - [A report showed a payout without its ID](bugs/payout-without-its-id.md)
@@ -263,6 +271,7 @@ and mark the entries that it supersedes.
 - [A reclaimed lock was in no balance field until its credit arrived](bugs/reclaim-in-transit.md)
 - [A reclaim displaced a timely certificate that no gateway had submitted](bugs/reclaim-overtakes-anonymous-certificate.md)
 - [Maintenance undid `reclaim`](bugs/reclaim-undone-by-maintenance.md)
+- [Every reconfiguration voided the standby copy](bugs/reconfiguration-voided-the-standby-copy.md)
 - [A recovery by code took a deferred tap's money, and had the shopper denied](bugs/recovery-accuses-shopper.md)
 - [Machines that a recovery omitted voted again, and new machines were not announced](bugs/recovery-omits-nodes.md)
 - [One refund ID paid twice](bugs/refund-id-pays-twice.md)
@@ -314,9 +323,11 @@ and mark the entries that it supersedes.
 - [`send` without a request ID paid twice or dropped a transfer](bugs/send-without-request-id.md)
 - [The shard map's log with a large map, a slow disk or a damaged file](bugs/shard-map-log-limits.md)
 - [A tap halted a gateway of 0.2.0](bugs/signed-proof-halts-old-gateway.md). **Superseded** by [Returning a voided tap through any gateway](decisions/returns-through-any-gateway.md)
-- [A committee without a quorum delays the returns of a healthy one (open)](bugs/silent-committee-delays-other-returns.md)
+- [A committee without a quorum delayed the returns of a healthy one](bugs/silent-committee-delays-other-returns.md)
 - [One silent committee made gates lose the other committee's deferred taps](bugs/silent-committee-starves-collection.md)
+- [A guarantor caught up too slowly after an outage of the ledger](bugs/slow-catch-up-after-ledger-outage.md)
 - [A Java gate whose clock was two years slow connected to nothing](bugs/slow-clock-fails-tls.md)
+- [One slow machine slowed its whole operator, and was never replaced](bugs/slow-member-was-never-replaced.md)
 - [Gateways recovered slowly from a backlog](bugs/slow-recovery-from-a-backlog.md). **Superseded in part** by [One admission rule](decisions/admission-rule.md)
 - [An outage of one partition filled another's disk for good](bugs/stalled-batch-filled-the-disk.md)
 - [A starved gateway stalled a lane that had lost a site](bugs/starved-survivor-stalls-its-lane.md)
@@ -326,6 +337,7 @@ and mark the entries that it supersedes.
 - [Workloads with faults accept under 99.9% of the taps in time](bugs/success-ratio-under-faults.md). **Superseded in part** by [Why single stalls failed taps](decisions/single-stalls.md)
 - [A sweep reported that nothing was left while a hold was open](bugs/sweep-missed-a-hold.md)
 - [`sweep` reported that nothing was left while a top-up stayed behind](bugs/sweep-missed-open-batch.md)
+- [Taps kept failing after an overload](bugs/taps-fail-after-an-overload.md)
 - [A terminal refused a tap while its gateways accepted others](bugs/taps-refused-while-gateways-accept.md)
 - [A Java terminal halted in a network with several committees](bugs/terminal-halts-with-several-committees.md)
 - [A terminal without taps stayed at its dead nearest gateways](bugs/terminal-stays-at-dead-group.md)
@@ -334,6 +346,7 @@ and mark the entries that it supersedes.
 - [One operator raised the hedge delay to the taps' deadline](bugs/timed-votes-raised-the-hedge-delay.md)
 - [Two gateways needed the ledger for every payment](bugs/two-gateways-need-the-ledger.md). **Superseded** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [The TypeScript terminal ignored weights and hedged without limit](bugs/typescript-terminal-ignored-weights.md)
+- [The TypeScript terminal stayed in an overload after it had ended](bugs/typescript-throttle-differed.md)
 - [One undecided certificate filled the outbox](bugs/undecided-certificate-fills-outbox.md)
 - [An unfrozen wallet paid from a recalled lock](bugs/unfrozen-wallet-paid-from-recalled-lock.md)
 - [A failover retried one unreachable source for ever](bugs/unreachable-copy-source.md)

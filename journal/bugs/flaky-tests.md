@@ -88,3 +88,8 @@ The attacker now submits once the gateway has answered the first payment of the 
 | One honest operator pauses for 1.5 s | Not run | 17 |
 
 Repeating a run whose attack has not happened was rejected, because that would also hide a gateway that refuses too much.
+
+## A killed node that was still running
+
+`WorkloadFaultsTest` failed once on an overloaded machine: a restart found its node "already running". By reading, the kill waits for the process's handle, and the start asked its `Process` object, which learns of the exit from another thread.
+Both now ask the handle. No test forces that race, because it lies inside the JDK.

@@ -54,7 +54,8 @@ final class NodeProcess {
 
     /** Returns the running process, which may have been started by another launcher. */
     synchronized Optional<ProcessHandle> findHandle() {
-        if (child != null && child.isAlive()) {
+        // Process.isAlive stays true for a moment after the handle, for which waitForExit waits, has ended.
+        if (child != null && child.toHandle().isAlive()) {
             return Optional.of(child.toHandle());
         }
         try {
