@@ -10,7 +10,7 @@
 **Fix.** The controller compares the nodes' delays, and moves the shards of a slow one with the existing reconfiguration. [The decision](../decisions/slow-members.md) has the rules, the numbers and what was rejected.
 The tester's case now has a success of 0.99 in the first minute, and 1.00 afterward.
 
-**Cost.** Three new methods between the nodes of an operator, and four more calls in each poll while it votes. Each move pauses a shard for tens of milliseconds. A new primary needs each lock's proof again.
+**Cost.** Three new methods between the nodes of an operator, and four more calls in each poll while it votes. A node without commits then makes four fsyncs a second. Each move pauses a shard for tens of milliseconds. A new primary needs each lock's proof again.
 Three nodes carry all shards until the fourth has been healthy for 30 s. No stored format changed.
 
 **Tests.** `SlowMemberTest`. The `guarantor` scenario has starved nodes among its faults.

@@ -23,6 +23,8 @@ The latency of the controller's status requests was rejected without a trial: fo
 | The first version compared only these delays. In an overload of all four cold processes, commits took 150 ms, some node was always three times later than the median, and it started 35 moves in about 20 s | The delay must also be twice the time to the first acknowledgment. The next two such overloads moved no shard for slowness |
 | A node was excluded for 5 s after it was last slow. When the starvation moved straight to another node, nothing could replace that one | The exclusion runs from the detection. The node's current delay must still be low |
 | A slow primary was demoted whenever the spare did not qualify at that instant. That pause waits for the slow node, and took up to 399 ms. The replacement followed 0.2 s later | Demotion waits for 2 s |
+| A spare reported only its timer. An independent tester, a model, gave it an fsync of 400 ms and slowed a backup slightly. The shard moved there for good, and no tap met its deadline. With a hanging fsync, each attempt sealed the shard for 5 s | A node without commits times an empty write for each report. A slow node may replace one that is eight times slower |
+| With an fsync of over 450 ms, some third of the window always lacked an acknowledgment, and counted as healthy. This was found by reading | A wait counts in each third that it spans |
 | A window of 1.2 s | 0.9 s. Its own gain was lost in the noise |
 
 A slow leader hands over first, because the controller's loop is on the path of five steps of each pause. The hand-over delays the replacement by 0.2 to 0.4 s.
@@ -44,6 +46,8 @@ The rules for seal, read and activation are unchanged, but this one is new, so i
 - A source confirms that its configuration replaced that parent directly. It took its sequence number before any write of that configuration.
 - A later vote needs a write on every member, which raises the number. A source that was no member then gets the record in a page, which raises it too.
 - The first pass reads all closed locks, because a lock that is closed again changes no bit.
+
+Without the raise for a repeated spend, 20 of the differential test's 40 seeds fail. Two other mutants of the source survived it: no raise for a repeated page, and the later position after a merge. `RepeatedWriteTest` and `StandbyCopyTest` got cases for them.
 
 The totals that verify a copy can fail for an inherited one, since members differ in interrupted writes and in when they coalesce. A full copy under the seal would follow. So the node then compares the totals
 of the locks that changed since the inheritance. A tolerance on the old totals was rejected, because it could hide an omission.
@@ -67,6 +71,8 @@ A shard of a million locks or more therefore waits for its standby copy. At 120,
 | A primary seals itself when a backup refuses a write as sealed | It used to fail whole calls, which clients do not retry. Not measured by itself |
 | Each page of slots has its highest sequence number | A pass with few changes reads one word in 4 KiB. The pass under the seal took 2 to 22 ms for 1.6 million locks. Not measured by itself |
 | Activations that wait share one compare-and-set | With Raft, concurrent ones failed each other, and the last of four shards paused for 175 to 382 ms. Afterward the longest pause was 189 ms, and most were 40 to 90, of which Raft took about two thirds |
+
+The first version of the shared activation did not check that the new members were still in the map. The same tester removed a node during a move to it, which halted the leader. `ReconfigurationTest` now has that case.
 
 ## Taps with exactly k operators
 

@@ -1,6 +1,7 @@
 package org.signonce.guarantor.control;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.signonce.runtime.rpc.CallResult;
 /**
  * Finds the nodes that answer but persistently delay commits, and those that can take their place. A node's delay is that of its own
  * event loop, or the time for which commits wait for it alone if that is longer. The first also exists for a spare, and the second
- * includes the disk and the network.
+ * includes the disk and the network. A node without commits adds how much longer its fsync takes than the fastest acknowledgments.
  */
 final class SlowNodeDetector {
     /** A slow node has this multiple of the delay of its median peer, and of the node that replaces it. */
@@ -30,6 +31,9 @@ final class SlowNodeDetector {
 
     /** A slow node's delay is this multiple of the time that the fastest member of another primary needs. */
     private static final int MIN_COMMIT_RATIO = 2;
+
+    /** Even a slow node replaces one that has this multiple of its delay. */
+    private static final int FAR_SLOWER_RATIO = 8;
 
     /** Fewer records in the period of a report say too little, and gain too little. */
     private static final int MIN_COMMITTED_RECORDS = 12;
@@ -121,7 +125,8 @@ final class SlowNodeDetector {
     boolean canReplace(String nodeId, String slowNodeId) {
         return reports.containsKey(nodeId)
                 && !isWithinPeriod(nodeId, history -> history.detectionMillis, EXCLUSION_MILLIS)
-                && isClearlyFaster(getMeanMicros(nodeId), getPersistentMicros(slowNodeId));
+                && (isClearlyFaster(getMeanMicros(nodeId), getPersistentMicros(slowNodeId))
+                        || FAR_SLOWER_RATIO * getMeanMicros(nodeId) <= getPersistentMicros(slowNodeId));
     }
 
     /** Returns whether the node has the memory for a shard of {@code lockCount} locks, and can copy all of it in a few seconds. */
@@ -156,10 +161,7 @@ final class SlowNodeDetector {
         Map<String, Report> peerReports = new TreeMap<>(reports);
         peerReports.remove(nodeId);
         // In an overload of all nodes even the fastest member is late, and which one is the last is chance.
-        long fastestMicros = computeMedian(peerReports.values().stream()
-                .map(Report::delays)
-                .filter(report -> report.committedRecordCount() > 0)
-                .mapToLong(DelayReport::firstAcknowledgementMicros));
+        long fastestMicros = getFirstAcknowledgementMicros(peerReports.values());
         return !peerReports.isEmpty()
                 && isClearlyFaster(
                         computeMedian(peerReports.keySet().stream().mapToLong(this::getMeanMicros)), delayMicros)
@@ -188,19 +190,34 @@ final class SlowNodeDetector {
                 .mapToLong(commitDelay -> statistic.applyAsLong(commitDelay.delay()))
                 .average()
                 .orElse(0);
+        if (ownReport == null) {
+            return (long) commitMicros;
+        }
+        long diskMicros = statistic.applyAsLong(ownReport.delays().idleSyncDelay())
+                - getFirstAcknowledgementMicros(reports.values());
         return Math.max(
-                (long) commitMicros,
-                ownReport == null ? 0 : statistic.applyAsLong(ownReport.delays().loopDelay()));
+                Math.max((long) commitMicros, diskMicros),
+                statistic.applyAsLong(ownReport.delays().loopDelay()));
+    }
+
+    private static long getFirstAcknowledgementMicros(Collection<Report> nodeReports) {
+        return computeMedian(nodeReports.stream()
+                .map(Report::delays)
+                .filter(report -> report.committedRecordCount() > 0)
+                .mapToLong(DelayReport::firstAcknowledgementMicros));
     }
 
     private void recordSlowNode(String nodeId) {
         long nowMillis = environment.getMonotonicMillis();
         History history = histories.computeIfAbsent(nodeId, _ -> new History());
-        // An assignment right after the detection is a move that had already begun.
-        if (history.slowMillis == Long.MIN_VALUE) {
+        boolean isMember = streamReports()
+                .flatMap(report -> report.commitDelays().stream())
+                .anyMatch(commitDelay -> commitDelay.nodeId().equals(nodeId));
+        if (isMember && history.detectionMillis == Long.MIN_VALUE) {
             history.detectionMillis = nowMillis;
-        } else if (history.assignmentMillis > history.detectionMillis + EXCLUSION_MILLIS / 2) {
+        } else if (isMember && history.assignmentMillis > history.detectionMillis + EXCLUSION_MILLIS / 2) {
             history.detectionMillis = nowMillis;
+            // An earlier assignment is a move that had begun before the last detection.
             history.doublingCount = nowMillis - history.assignmentMillis < RELAPSE_MILLIS
                     ? Math.min(MAX_DOUBLINGS, history.doublingCount + 1)
                     : 0;

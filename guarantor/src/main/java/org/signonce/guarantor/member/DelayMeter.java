@@ -1,8 +1,11 @@
 package org.signonce.guarantor.member;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.signonce.guarantor.store.LockStore;
+import org.signonce.guarantor.store.LogEntry;
 import org.signonce.runtime.Environment;
 
 /** Measures the delays of a {@link DelayReport}. Its timer runs only while a controller asks for reports, which it does under load. */
@@ -13,14 +16,21 @@ final class DelayMeter {
     private static final long PROBE_DURATION_MILLIS = 3_000;
 
     private final Environment environment;
+    private final LockStore store;
     private final SampleWindow loopDelays = new SampleWindow();
     private final SampleWindow firstAcknowledgements = new SampleWindow();
     private final SampleWindow committedRecords = new SampleWindow();
     private final Map<String, SampleWindow> commitDelaysByNode = new TreeMap<>();
     private boolean isProbing;
+    private boolean hasCommitted;
+    private boolean isSyncing;
+    private long syncStartNanos;
+    private long lastSyncNanos;
+    private long previousSyncNanos;
     private long probeEndMillis;
 
-    DelayMeter(Environment environment) {
+    DelayMeter(Environment environment, LockStore store) {
+        this.store = store;
         this.environment = environment;
     }
 
@@ -28,12 +38,18 @@ final class DelayMeter {
     void recordAcknowledgement(String nodeId, long delayNanos) {
         commitDelaysByNode
                 .computeIfAbsent(nodeId, _ -> new SampleWindow())
-                .addSample(environment.getMonotonicMillis(), delayNanos / 1_000);
+                .addWait(environment.getMonotonicMillis(), delayNanos / 1_000);
     }
 
     void recordCommit(int recordCount, long firstAcknowledgementNanos) {
+        hasCommitted = true;
         firstAcknowledgements.addSample(environment.getMonotonicMillis(), firstAcknowledgementNanos / 1_000);
         committedRecords.addSample(environment.getMonotonicMillis(), recordCount);
+    }
+
+    /** Notes a commit of which this node is a backup, so that its primary measures this node's disk. */
+    void recordReplication() {
+        hasCommitted = true;
     }
 
     DelayReport createReport(long maxCopiedLockCount) {
@@ -51,7 +67,33 @@ final class DelayMeter {
                         .toList(),
                 firstAcknowledgements.getDelay(nowMillis).meanMicros(),
                 committedRecords.getSum(nowMillis),
-                maxCopiedLockCount);
+                maxCopiedLockCount,
+                probeIdleDisk());
+    }
+
+    /** No commit shows the disk of a spare, so it times an empty one for each report. */
+    private DelayReport.Delay probeIdleDisk() {
+        if (hasCommitted) {
+            hasCommitted = false;
+            lastSyncNanos = 0;
+            previousSyncNanos = 0;
+            return new DelayReport.Delay(0, 0);
+        }
+        long nowNanos = environment.getMonotonicNanos();
+        if (!isSyncing) {
+            isSyncing = true;
+            syncStartNanos = nowNanos;
+            store.append(new LogEntry.Spends(store.getFloorMillis(), LockStore.getTimeSeconds(environment), List.of()));
+            store.awaitDurable(() -> {
+                isSyncing = false;
+                previousSyncNanos = lastSyncNanos;
+                lastSyncNanos = environment.getMonotonicNanos() - syncStartNanos;
+            });
+        }
+        long pendingNanos = nowNanos - syncStartNanos;
+        return new DelayReport.Delay(
+                Math.max(pendingNanos, lastSyncNanos) / 1_000,
+                Math.max(pendingNanos, Math.min(lastSyncNanos, previousSyncNanos)) / 1_000);
     }
 
     /** Each probe that became due during a stall counts, as a request at that time would. */

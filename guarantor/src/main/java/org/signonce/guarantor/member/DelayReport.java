@@ -15,13 +15,15 @@ import org.signonce.protocol.codec.Encodable;
  * @param firstAcknowledgementMicros the mean time until the fastest member had acknowledged one of those commits
  * @param committedRecordCount the records in those commits
  * @param maxCopiedLockCount the size of the largest shard that the node can take over from a slow member without a standby copy
+ * @param idleSyncDelay on a node without commits, how long its last write took to become durable, and the shorter of the last two; otherwise 0
  */
 public record DelayReport(
         Delay loopDelay,
         List<CommitDelay> commitDelays,
         long firstAcknowledgementMicros,
         long committedRecordCount,
-        long maxCopiedLockCount)
+        long maxCopiedLockCount,
+        Delay idleSyncDelay)
         implements Encodable {
     /** @param persistentMicros the lowest mean among the thirds of the period, which a single stall does not raise */
     public record Delay(long meanMicros, long persistentMicros) implements Encodable {
@@ -56,7 +58,8 @@ public record DelayReport(
                 reader.readList("commit delay count", RoutingTable.MAX_NODES, CommitDelay::readFrom),
                 reader.readVarint(),
                 reader.readVarint(),
-                reader.readVarint());
+                reader.readVarint(),
+                Delay.readFrom(reader));
     }
 
     @Override
@@ -65,6 +68,7 @@ public record DelayReport(
                 .writeList(commitDelays)
                 .writeVarint(firstAcknowledgementMicros)
                 .writeVarint(committedRecordCount)
-                .writeVarint(maxCopiedLockCount);
+                .writeVarint(maxCopiedLockCount)
+                .write(idleSyncDelay);
     }
 }

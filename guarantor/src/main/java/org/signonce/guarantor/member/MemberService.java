@@ -74,6 +74,7 @@ public final class MemberService {
             refuseWrite(request.shardId(), responder);
             return;
         }
+        replicas.getDelayMeter().recordReplication();
         replica.raiseCommittedFloor(request.committedFloorMillis());
         if (!refuseIfOverloaded(responder)) {
             store.write(request.entry());

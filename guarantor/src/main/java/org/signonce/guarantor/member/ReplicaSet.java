@@ -46,7 +46,7 @@ public final class ReplicaSet {
         this.store = store;
         this.self = self;
         this.copySessions = new CopySessions(environment, store);
-        this.delayMeter = new DelayMeter(environment);
+        this.delayMeter = new DelayMeter(environment, store);
     }
 
     DelayMeter getDelayMeter() {

@@ -13,7 +13,15 @@ final class SampleWindow {
     private final long[] sums = new long[BUCKET_COUNT];
     private final long[] counts = new long[BUCKET_COUNT];
 
-    /** {@code timeMillis} must not decrease. */
+    /** Adds a wait that has just ended to each third of the window that it spanned, since no other may have ended there. */
+    void addWait(long nowMillis, long waitMicros) {
+        long maxAgeMillis = Math.min(waitMicros / 1_000, DURATION_MILLIS - 1);
+        for (long ageMillis = 0; ageMillis <= maxAgeMillis; ageMillis += DURATION_MILLIS / PART_COUNT) {
+            addSample(nowMillis - ageMillis, waitMicros);
+        }
+    }
+
+    /** {@code timeMillis} must be within the window of the newest sample. */
     void addSample(long timeMillis, long value) {
         long bucketId = Math.floorDiv(timeMillis, BUCKET_MILLIS);
         int index = Math.floorMod(bucketId, BUCKET_COUNT);

@@ -3,6 +3,7 @@ package org.signonce.guarantor.reconfiguration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.signonce.guarantor.map.ShardConfiguration;
@@ -62,8 +63,17 @@ final class ActivationQueue {
                     - parents.size()
                     + activation.children().size()
                     - activation.parents().size();
+            Optional<String> removedNodeId = activation.children().stream()
+                    .flatMap(child -> child.getNodeIds().stream())
+                    .filter(nodeId -> base.findNode(nodeId).isEmpty())
+                    .findFirst();
             if (!base.shards().containsAll(activation.parents())) {
                 activation.attempt().finish(new ReconfigurationResult.Superseded(base));
+            } else if (removedNodeId.isPresent()) {
+                activation
+                        .attempt()
+                        .finish(new ReconfigurationResult.Failed(
+                                removedNodeId.get(), "the node is not in the shard map"));
             } else if (shardCount > RoutingTable.MAX_SHARDS) {
                 activation
                         .attempt()

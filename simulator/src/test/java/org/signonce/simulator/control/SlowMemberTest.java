@@ -22,6 +22,7 @@ import org.signonce.guarantor.map.ShardConfiguration;
 import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.protocol.Payment;
 import org.signonce.protocol.rpc.ErrorCode;
+import org.signonce.runtime.Cancellable;
 import org.signonce.runtime.Environment;
 import org.signonce.runtime.simulated.DelayRange;
 import org.signonce.runtime.simulated.SimulatedMachine;
@@ -153,12 +154,45 @@ class SlowMemberTest {
         assertThat(countReplicas(backupId)).isOne();
     }
 
-    /** Without writes, a node with a slow disk looks healthy. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 60_000})
+    void keepsASlightlySlowBackupIfTheDiskOfTheSpareIsSlower(int syncMillis) {
+        startOperator(1, Map.of());
+        ShardConfiguration shard = listShards().getFirst();
+        operator.getMachine(findSpareId()).setDiskLatency(DelayRange.ofMillis(syncMillis, syncMillis));
+
+        operator.getMachine(shard.getNodeIds().getLast()).setDiskLatency(DelayRange.ofMillis(25, 30));
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(listShards()).containsExactly(shard);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {250, 700})
+    void replacesAVerySlowBackupByASlightlySlowSpare(int syncMillis) {
+        startOperator(1, Map.of("replication_timeout_millis", 3_000));
+        String backupId = listShards().getFirst().getNodeIds().getLast();
+        operator.getMachine(findSpareId()).setDiskLatency(DelayRange.ofMillis(15, 20));
+
+        operator.getMachine(backupId).setDiskLatency(DelayRange.ofMillis(syncMillis, syncMillis));
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(countReplicas(backupId)).isZero();
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(countReplicas(backupId)).isZero();
+    }
+
+    /** Without writes, a node with a slow network looks healthy. */
     @Test
     void triesANodeThatStaysSlowEverLessOftenAndUsesItAgainOnceItIsFast() {
         startOperator(4, Map.of());
         SimulatedMachine machine = operator.getMachine("n1");
-        machine.setDiskLatency(DelayRange.ofMillis(40, 60));
+        Cancellable delay = simulation
+                .getNetwork()
+                .delayMessages(
+                        message -> message.hasMethod(MemberMethods.REPLICATE)
+                                && message.destination().equals(machine.getEndpoint()),
+                        Duration.ofMillis(50));
         simulation.runFor(REPLACEMENT_LIMIT);
         int attemptCount = 0;
 
@@ -171,7 +205,7 @@ class SlowMemberTest {
         }
         assertThat(attemptCount).isBetween(1, 3);
 
-        machine.setDiskLatency(SimulatedMachine.DEFAULT_DISK_LATENCY);
+        delay.cancel();
         simulation.runUntil(() -> countReplicas("n1") == 3, Duration.ofMinutes(5));
     }
 
@@ -282,6 +316,14 @@ class SlowMemberTest {
             refusalCount += outcomes.getFirst() instanceof VoteOutcome.Voted ? 0 : 1;
         });
         simulation.schedule(REQUEST_INTERVAL, this::sendRequests);
+    }
+
+    private String findSpareId() {
+        return operator.getShardMap()
+                .getMap()
+                .findSpareNode(listShards().getFirst())
+                .orElseThrow()
+                .nodeId();
     }
 
     private long countReplicas(String nodeId) {

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.signonce.guarantor.member.MemberMethods;
 import org.signonce.guarantor.reconfiguration.ReconfigurationPlan;
 import org.signonce.guarantor.reconfiguration.ReconfigurationProgress;
 import org.signonce.guarantor.reconfiguration.ReconfigurationResult;
@@ -18,6 +19,27 @@ import org.signonce.runtime.Cancellable;
 
 /** Failover, repair, split, merge, move and reopen. */
 class ReconfigurationTest extends OperatorFixture {
+
+    @Test
+    void failsAMoveToANodeThatLeavesTheMapBeforeTheActivation() {
+        List<ReconfigurationResult> results = new ArrayList<>();
+        Cancellable delay = simulation
+                .getNetwork()
+                .delayMessages(
+                        message -> message.isRequest() && message.hasMethod(MemberMethods.INSTALL),
+                        Duration.ofSeconds(1));
+        reconfigurer.reconfigure(
+                ReconfigurationPlan.createFailover(getShard(), List.of("n0", "n1", "n3")), _ -> {}, results::add);
+        simulation.runFor(Duration.ofMillis(500));
+        delay.cancel();
+
+        operator.getShardMap()
+                .createClient(driverEnvironment, "driver")
+                .compareAndSet(getMap().withNodes(getMap().nodes().subList(0, 3)), _ -> {});
+        simulation.runFor(TIMEOUT);
+
+        assertThat(results).containsExactly(new ReconfigurationResult.Failed("n3", "the node is not in the shard map"));
+    }
 
     @Test
     void keepsRecordsThroughASplitAndAMerge() {

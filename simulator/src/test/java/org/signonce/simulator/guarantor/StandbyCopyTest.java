@@ -184,6 +184,28 @@ class StandbyCopyTest extends OperatorFixture {
         assertRefused(RefusalCode.CONFLICT, spendEach(locks, 5));
     }
 
+    /** The lower part is too small for passes of its own, so its position stays behind. */
+    @Test
+    void continuesAMergedCopyAtTheEarlierPosition() {
+        long splitKey = PartitionKey.HASH_COUNT / 4;
+        List<String> nodeIds = getShard().getNodeIds();
+        reconfigure(new ReconfigurationPlan(
+                List.of(getShard()),
+                List.of(
+                        new Child(new KeyRange(0, splitKey), nodeIds),
+                        new Child(new KeyRange(splitKey, PartitionKey.LIMIT), nodeIds)),
+                0));
+        assertVoted(spendEach(locks, 10));
+        simulation.runFor(COPY_DURATION);
+        reconfigure(new ReconfigurationPlan(getMap().shards(), List.of(new Child(KeyRange.ALL, nodeIds)), 0));
+        simulation.runFor(COPY_DURATION);
+
+        failOverToSpare("n0");
+
+        assertThat(copiedLockCount).isZero();
+        assertRefused(RefusalCode.CONFLICT, spendEach(locks, 15));
+    }
+
     /** The write reaches {@code n0} and {@code n1} only. Its repetition in the next epoch changes none of their records. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
