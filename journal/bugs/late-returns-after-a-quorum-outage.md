@@ -11,6 +11,12 @@ While the list had due spends, the gateways also returned none from memory, so t
 
 A gateway asks as often as its rate of returns allows, and spends in memory get what the list leaves of that rate. [Returning in bulk](../decisions/returning-in-bulk.md) has the other changes, what was rejected, and the costs.
 
+## Measurements
+
+The tester's case is meant for eight cores. On five, one run returned all taps in time; it predates the window of inputs and the ledger's separate queue for proofs.
+Five later runs shared those cores with a test suite, and 6 to 36% of the taps were late. In the three of them that measured it, the nodes and the driver got 3.1 to 3.2 cores.
+The best of the five was of the earlier code, and the other four had 10 to 36% late. So the final code has not passed this case, and a small regression is not ruled out.
+
 ## Test
 
 `BulkReturnTest.oneGatewayReturnsTheListOfAnOutageWithinTheDeadline` left 6,548 of 42,000 spends without the fix.

@@ -35,7 +35,7 @@ On five less busy cores, the same code returned all taps in 122 s, which is 1,80
 - Each of the eight inputs needs a new proof, and an insertion out of order into its lock's spent ranges. The prefetch read the whole leaf for each, although only a split needs it.
 - A reversal that the list refused sent later taps of its lock through the prefetch for conflicts, for every input.
 
-The prefetch now does neither, and the [window of returns](../decisions/returning-in-bulk.md) counts inputs. That removed those parts of the profile, but one run still took 133 s, with 36 s of pauses. A run before that change, beside other work, took 170 s.
+The prefetch now does neither, and the [window of returns](../decisions/returning-in-bulk.md) counts inputs. That removed those parts of the profile, but one run still took 133 s, with 36 s of pauses. A run before that change, beside other work, took 170 s, and one after it, beside a test suite, 168 s. The tester allowed 150 s.
 
 ## Test
 
