@@ -1,6 +1,6 @@
 # Why a gateway's restart fails taps
 
-**The target of `stalls`, 0.999 overall and 0.99 in every 10 s, is not met.** The causes are isolated. The kill still fails nearly all taps for 2 to 3 s when the terminals and the servers share a machine.
+**In 0.6.0, `stalls` met its target of 0.999 overall and 0.99 in every 10 s with one of two seeds.** The [last section](#faults-in-the-warm-up-and-a-slow-start) has those changes. The others describe 0.5.0.
 
 ## Problem
 
@@ -70,9 +70,40 @@ and 1.0 at a higher rate afterwards, and the gateways took 136 to 153 µs instea
 | A lower priority for the compiler threads | In a C model with six busy threads on 12 cores, a chain of four wake-ups took 1.8 ms alone, 3.3 ms beside them, 2.8 ms with nice 19, 2.9 ms with long slices and 2.0 ms with `SCHED_IDLE` (one run each). Only the last hides them. It was not built: an unprivileged process cannot undo it, and on a saturated machine a starved compiler thread can hold up a safepoint |
 | Excluding the other roles' packages from the optimizing compiler in a gateway | They are 13% of its time in the warm-up. Not built |
 
-## What stands in the way
+## What stood in the way in 0.5.0
 
 - **The kill.** Real terminals share neither compiled code nor cores with the gateways. Only a generator on machines of its own, with spare cores, can show what the servers alone lose.
 - **The advice still falls to 5%** in such a stall, and the shoppers' retries keep the success low for about 4 s after the latency has recovered.
 - **On a contended host the rejoin still fails taps for many seconds.**
 - The loss of a site, and the overlap between weights, `HedgeBudget`, `HedgePolicy` and `OverloadFailover`, were not worked on.
+
+## Faults in the warm-up, and a slow start
+
+[The measurements](../measurements/gateway-restarts-in-0.6.0.md) have every run.
+
+**No fault of a gateway fails taps by its logic.** At 500/s with spare CPU time, twelve faults (pauses, a slow disk, a slow CPU, a partition, a kill, a restart and a power loss of a gateway, and two of the ledger) failed 2 of 165,000 taps.
+What fails them is a burst of CPU time. On 32 virtual cores, `stalls` takes 14 when calm, and its median latency passes 200 ms at about 25.
+
+| Burst | Cause | Change | Its own gain |
+|---|---|---|---|
+| The kill, at the surviving gateways | The first closed socket and late peer take branches that the compiler has omitted | The private network stalls a gateway and a guarantor, and crashes and restarts a gateway, twice | Methods discarded in the 4 s after the kill: 30 and 38, to 1 and 1 |
+| The kill, in the generator | The same, for epoll, TLS, the allocator and the SDK | `FaultWarmUp`. **This changes the harness, not a server** | 87 discarded methods to 8 |
+| The rejoin, at the guarantors | The first handshake since their code was compiled | Their warm-up opens and drops connections | 29 discarded methods in one guarantor, to 7 to 11 |
+| The rejoin, in the restarted gateway | Its private network runs and compiles every role, for 25 to 35 s | In a busy lane it uses real taps, while its weight rises by 1 every 100 ms | With the other changes, a rolling restart on five cores had 0.93 and 0.84 instead of 0.25 and 0.22. On 32 cores the runs disagree, see below |
+
+Each count is from one run, with `-Xlog:deoptimization=debug,jit+compilation=debug`. The servers' CPU time for a tap did not change.
+The gateway stays unready until its compiler is idle, because the next restart of an upgrade would otherwise leave a cold gateway with half of the lane.
+
+| Tried | Result |
+|---|---|
+| No private network and no slow start, with two compiler threads for each generator process | The rejoin itself failed next to nothing in three runs. With the slow start, the default compiler threads and other changes of that hour, it failed many taps in five of six. Which difference matters was not isolated, and the generator's compiler threads are the first suspect |
+| `SCHED_IDLE` for every optimizing compiler, set from outside | It had the best run of both series, but no clear gain at their other commits. Not built: a saturated machine would never recompile discarded vector code, which is hundreds of times slower |
+| Separate cores for the generator and the restarted gateway | With the private network 0.41, because the generator's compilers took half of its 8 cores. Without it 0.977: only the kill failed taps, and the cold gateway none |
+
+Left open:
+
+- The terminals' handshakes take the generator 3 to 5 more cores for about 4 s, once the weight passes 10. Probes with a probability that follows the weight would spread them over the slow start.
+- The ledger and the watchtowers have no private network, and discarded 20 to 40 methods each at a gateway's kill and rejoin.
+- A gateway that has warmed up with real taps has seen no fault, so the first fault of a peer still discards some of its code.
+- The warm-up has no forgeries and no second lane.
+- A restart rebuilds the table of payment IDs before it listens.

@@ -12,7 +12,7 @@ terminals prefer its peers but still use it if it is the only one.
 - Lower inlining limits started a cluster in 30 s instead of 40 s. They cost about 5% more CPU, and a run at 40,000/s then accepted 81%
   instead of all taps. They were dropped.
 - The ahead-of-time cache of JDK 25 was not measured. It stores classes and profiles but no compiled code, and compilation is the cost here.
-- The warm-up does not run every failure path. The first fault still causes deoptimization, which took 7 to 8 cores for a second or two.
+- Since 0.6.0 the warm-up [runs faults, and a busy lane replaces it](gateway-restarts.md#faults-in-the-warm-up-and-a-slow-start). Before that, the first fault caused deoptimization, which took 7 to 8 cores for a second or two.
   `-XX:PerMethodTrapLimit=0` halved that in one run, but the steady state took a quarter more CPU and the recovery was no faster.
 - The load generator is a JVM too. It warms itself up on a private network if the workload has no warm-up, so that a cold start measures the servers.
 
