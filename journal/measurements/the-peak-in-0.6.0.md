@@ -56,3 +56,72 @@ This run also corrects one of my readings above. The forwards were again about 1
 
 The questions: does the whole fleet hold the first two phases of `carvel.json`, unchanged, and is its history right? Does the replacement of slow members work on real starved hosts with 20 million locks?
 Only the whole fleet has an operator's nodes on separate hosts, all eight lanes, and tables of that size. It has 320 machines: 240 guarantors, 16 ledger nodes and four watchtowers with 3 cores, and 24 gateways with 6, which makes 924 cores for the servers. The 36 generators have 144 more.
+
+### Result (0b361443)
+
+**The targets are missed, and the history is right.** The checker read 106 million taps, 86,043 races and 2.26 million conflict probes, and found no violation and nothing unsettled. All 7.2 million failed taps returned within their deadline, which the ledger's outages had extended; the slowest took three batches.
+No spend had two certificates, so the time of evidence was not measured. There were 36 node faults and 49 ordered shard changes. This is one run, and it predates the fixes of the testers' finds.
+
+| Seconds | Success | Worst 10 s | p50 / p99, ms | Target | Run 7 |
+|---|---|---|---|---|---|
+| 0 to 600, at 120,300/s | **0.980** | 0.79 | 101 / 272 | 0.999, and 0.99 in every 10 s | 0.987 for 360 s |
+| 665 to 725, the other two sites' terminals | **0.62 and 0.34** | | 230 | 0.99 | 0.09 at all sites |
+| The same, the lost site's terminals | 0.24 | | | | |
+| 735 to 780, while the backlog returned | 0.72 to 0.90 by site | | 161 to 171 | | 0.37 to 0.69 |
+
+Of the first 60 intervals of 10 s, 23 had 0.99 and three had 0.999. The median tap is at twice its [limit](where-the-time-goes.md#the-limit) of 35 to 55 ms. **The highest rate that has held 99.9% in a checked run is still 60,000/s,** on 0.5.0; this fleet was not run at a lower rate.
+
+| Phase | Half of the generators | 90% | The last | Why the last was last |
+|---|---|---|---|---|
+| Funding | 115 s | 116 s | 117 s | All wait for the same batch |
+| Drain | 213 s | 214 s | 214 s | All wait for the first generator. It waited for the returns and their batches, and before the drain 80 s for a restarted ledger mirror |
+| Check | 58 s | 58 s | 59 s | All exchange their records |
+
+From 380 to 480 s, with 17 million locks on a guarantor. Each cell gives the median, the 90th percentile and the highest machine, in percent:
+
+| | Gateways | Ledger | Guarantors | Watchtowers | Generators |
+|---|---|---|---|---|---|
+| Computing in Java, of all cores | 21 / 24 / 25 | 13 / 28 / 30 | 31 / 40 / 47 | 21 / 23 / 23 | 18 / 24 / 30 |
+| Sending: tunnels, interrupts and the sampler | 24 / 29 / 30 | 9 / 13 / 15 | 12 / 15 / 17 | 11 / 14 / 14 | 17 / 21 / 22 |
+| Withheld by the host | 2 / 9 / 43 | 0 / 18 / 22 | 1 / 18 / 44 | 1 / 17 / 17 | 3 / 32 / 46 |
+| Idle with a disk request pending | 2 / 2 / 2 | 1 / 1 / 1 | 3 / 3 / 4 | 0 / 0 / 0 | 2 / 3 / 4 |
+| Idle | 49 / 54 / 60 | 69 / 90 / 90 | 49 / 74 / 93 | 67 / 69 / 69 | 58 / 65 / 67 |
+| The busiest thread, of one core | 54 / 60 / 65 | 10 / 21 / 22 | 50 / 66 / 79 | 44 / 49 / 49 | 17 / 23 / 30 |
+| The processes' CPU for a transfer in the whole run, µs | 280 | 78 | 1,710 | 24 | 249 |
+
+| Stage at a gateway, ms: p50 / p99 | From 380 to 480 s | Without the site | It waits for |
+|---|---|---|---|
+| Arrival | 0 / 10 | 0 / 37 | The event loop |
+| Batch | 9 / 23 | 17 / 79 | The next batch |
+| Validation | 2 / 10 | 4 / 18 | |
+| Quorum | 44 / 73 | **124 / 237** | The 36th operator |
+| Payment ID | 0 / 19 | 0 / 22 | |
+| Outbox | 19 / 47 | 41 / 91 | The nearest site that is left |
+
+The terminal's two log writes add 9 ms at the median.
+
+**Slow members are replaced, and the quorum no longer follows the hosts.** The tenth of the guarantors that lost most lost 18% or more, against 7 to 9% in run 7 and 34% in run 8. The quorum's median was 44 ms, against 47 in run 7 and 88 in run 8.
+Controllers of 51 operators moved a shard off a slow member about 1,800 times. The pauses of all repairs had a median of 54 ms, a 99th percentile of 285 ms and a maximum of 1,060 ms.
+
+**Why the slowest taps were slow.**
+
+| The generator's host withheld, in 10 s of the first phase | Intervals | Success | Share of all failed taps |
+|---|---|---|---|
+| Under 10% | 1,738 | 0.9918 | 32% |
+| 10 to 30% | 256 | 0.9902 | 6% |
+| 30% or more | 166 | 0.845 | 62% |
+
+1. **Starved generators.** One machine of 36 had 53% of the first phase's failures. Its taps count as failed, although real terminals share no machine. The generators on quiet hosts had 0.99 in 51 of the 60 intervals, and 0.999 in 25.
+2. **A gateway's power loss beside starved gateways.** The worst interval, 0.85 even at the quiet generators, followed the first such fault. Three gateways of other lanes were then losing 20 to 31%, and their weights fell as low as 3.
+   One of their peers took 11,000 payments a second, the healthy gateways forwarded 1,200 to 3,000 each, and six tunnels dropped packets.
+3. **Without the site, operators with two or three starved nodes.** The median operator answered in 41 to 56 ms, but three took 80 to 140, and all 36 counted. Each of the three had shed one node, and had one or two more that lost 13 to 27% with loops 40 to 59% busy.
+   A fourth node covers only one slow machine. The surviving gateways' tunnels were 71 to 86% busy.
+
+## What stands in the way
+
+- **Exactly k operators leave no slack.** One operator with two slow machines sets every tap's latency, and so does any stall shorter than the 2 s of detection. A fifth node, or a commit that waits for any two of three backups, would hide more. Neither was built.
+- **A gateway's tunnel carries about 11,000 requests a second,** and a lost site needs 7,500 before any retry. Only more gateways add to that on this platform.
+- **Weights shed too much.** A gateway that loses a fifth of its CPU time gives up nearly all its payments, and each then costs another gateway its packets twice.
+- **A guarantor's loop is still half busy,** and three nodes cannot carry a lost site at half speed. Standby copies, the sweep and checkpoints are unchanged.
+- **The generators fail their own taps** on a host that withholds 30%, so this platform cannot show 99.9% unless all 36 hosts are quiet.
+- Twice the peak has not been run.
