@@ -140,6 +140,7 @@ and mark the entries that it supersedes.
 - [The watchtower's index](decisions/watchtower-index.md)
 - [Webhooks](decisions/webhooks.md)
 - [Committees of 30 to 64](decisions/wide-committees.md)
+- [Yielding to payments](decisions/yielding-to-payments.md)
 
 ## Bugs
 
@@ -152,6 +153,7 @@ and mark the entries that it supersedes.
 - [The simulation's audit expected renewals that colluders refused](bugs/audit-expected-renewals-without-a-quorum.md)
 - [A backup's table exceeded its limit](bugs/backup-exceeded-table-limit.md)
 - [A browser evicted a terminal's pending reversals and a wallet's key](bugs/browser-evicts-stores.md). **Superseded in part** by [A browser's terminal requires persistent storage](decisions/persistent-storage-is-required.md)
+- [The hedge budget withheld a hedge from a slowing gateway](bugs/budget-withheld-a-needed-hedge.md)
 - [An administration command succeeded, and left an outage or a broken directory](bugs/bug-administration-leaves-an-outage.md)
 - [Commands: polluted stdout, wrong exit codes, Ctrl-C and typed files](bugs/bug-command-output-and-typed-files.md)
 - [Commands lost keys](bugs/bug-commands-lose-keys.md)
@@ -256,6 +258,7 @@ and mark the entries that it supersedes.
 - [An outdated reversal key stopped payments](bugs/outdated-reversal-key.md)
 - [Two runs of `bank redemptions` put one redemption into two payout files](bugs/overlapping-runs-shared-a-cursor.md)
 - [`owner show` reported empty locks that held money](bugs/owner-status-omits-partition.md)
+- [Paced handshakes blocked new connections](bugs/paced-handshakes-blocked-new-connections.md)
 - [Padded certificates crashed the ledger, stopped evidence and starved reversals](bugs/padded-certificates.md)
 - [The pages gave false causes, and a history that did not add up](bugs/pages-give-true-causes.md)
 - [Programs read one passphrase differently](bugs/passphrases-differed-between-programs.md)
