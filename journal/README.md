@@ -303,6 +303,7 @@ and mark the entries that it supersedes.
 - [TypeScript forgot a request ID seconds after its result](bugs/request-id-expired-early.md)
 - [A wallet that was restored in the other SDK paid a request ID again](bugs/request-ids-differed-between-sdks.md)
 - [Request IDs fill the acquirer's table (open)](bugs/request-ids-fill-the-table.md)
+- [A gateway's restart fails taps at its healthy peers](bugs/restart-discards-compiled-code.md)
 - [A node that restarted during a CA reset was cut off](bugs/restart-during-ca-reset.md)
 - [A backup from before a total loss overwrote the shard map](bugs/restore-from-before-total-loss.md)
 - [A node restored from its time as the only node voted twice](bugs/restored-sole-voter.md)
@@ -406,3 +407,4 @@ and mark the entries that it supersedes.
 - [The peak in 0.6.0](measurements/the-peak-in-0.6.0.md)
 - [Trade-offs on real machines](measurements/trade-offs-on-real-machines.md)
 - [Where the time goes at full size](measurements/where-the-time-goes.md)
+- [Gateway restarts, chaos and the cost of a tap, against 0.5.0](measurements/gateway-restarts-in-0.6.0.md)
