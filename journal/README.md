@@ -287,6 +287,7 @@ and mark the entries that it supersedes.
 - [A refused spend was settled](bugs/refused-spend-settles.md). **Superseded in part** by [One home for each payment ID](decisions/payment-id-homes.md)
 - [A wallet reported a transfer as refused, and it settled](bugs/refused-transfer-settled.md)
 - [`sendAll` paid a payout that it had reported as refused](bugs/refused-wallet-payout-paid-later.md)
+- [A failed write of the registry's copy failed a wallet's operation](bugs/registry-copy-failed-a-refresh.md)
 - [Relayed calls stayed at a failed gateway](bugs/relayed-calls-stay-at-failed-gateway.md)
 - [A gateway dropped a release while one operator restarted](bugs/release-dropped-while-operator-restarts.md)
 - [A release that an overloaded ledger refused waited for silent operators](bugs/release-refused-by-overloaded-ledger.md)

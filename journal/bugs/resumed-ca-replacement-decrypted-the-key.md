@@ -4,6 +4,6 @@
 
 **Cause.** The command renamed `next-ca.pem`, which had the encryption of the first run.
 
-**Fix.** It writes that file again with the present encryption of `ca.pem`, and then renames it. A crash between the two steps leaves both files readable.
+**Fix.** Each run first writes that file with the present encryption of `ca.pem`, and later renames it. A crash between the two steps leaves both files readable.
 
 **Test.** `OrganizationDirectoryTest`.

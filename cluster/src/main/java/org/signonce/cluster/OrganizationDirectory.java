@@ -73,17 +73,15 @@ public record OrganizationDirectory(Path path) {
                 .map(CertificateAuthority::read);
     }
 
+    /** Stores the next CA with the encryption that the CA has now, which may have changed since an interrupted replacement. */
     public CertificateAuthority readOrGenerateNextAuthority(String organization) {
-        return findNextAuthority().orElseGet(() -> {
-            CertificateAuthority next = CertificateAuthority.generate(organization);
-            next.write(path.resolve(NEXT_AUTHORITY_FILE), path.resolve(AUTHORITY_FILE));
-            return next;
-        });
+        CertificateAuthority next = findNextAuthority().orElseGet(() -> CertificateAuthority.generate(organization));
+        next.write(path.resolve(NEXT_AUTHORITY_FILE), path.resolve(AUTHORITY_FILE));
+        return next;
     }
 
-    /** Replaces the CA by the next one, with the encryption that the CA has now. */
+    /** Replaces the CA by the next one. */
     public void promoteNextAuthority() throws IOException {
-        findNextAuthority().orElseThrow().write(path.resolve(NEXT_AUTHORITY_FILE), path.resolve(AUTHORITY_FILE));
         Files.move(path.resolve(NEXT_AUTHORITY_FILE), path.resolve(AUTHORITY_FILE), StandardCopyOption.ATOMIC_MOVE);
         AtomicFiles.syncPath(path);
     }

@@ -10,6 +10,8 @@ import org.signonce.protocol.crypto.NetworkId;
 import org.signonce.runtime.access.AnnouncementTable;
 import org.signonce.runtime.storage.CorruptDataException;
 import org.signonce.runtime.storage.Storage;
+import org.signonce.runtime.storage.StorageException;
+import org.slf4j.LoggerFactory;
 
 /**
  * The registry and the operators' announcements that a wallet read last, by which it chooses committees, verifies certificates and
@@ -51,9 +53,16 @@ final class RegistrySnapshot {
                 .writeList(announcements.listAnnouncements())
                 .write(registry)
                 .toByteArray();
-        if (!Arrays.equals(bytes, savedBytes)) {
+        if (Arrays.equals(bytes, savedBytes)) {
+            return;
+        }
+        try {
             storage.writeSnapshotBlocking(SNAPSHOT_NAME, bytes);
             savedBytes = bytes;
+        } catch (StorageException exception) {
+            // The registry is already in use, and the ledger keeps it.
+            LoggerFactory.getLogger(RegistrySnapshot.class)
+                    .warn("cannot store the registry; the next refresh tries again", exception);
         }
     }
 }
