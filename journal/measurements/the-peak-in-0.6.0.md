@@ -125,3 +125,15 @@ Controllers of 51 operators moved a shard off a slow member about 1,800 times. T
 - **A guarantor's loop is still half busy,** and three nodes cannot carry a lost site at half speed. Standby copies, the sweep and checkpoints are unchanged.
 - **The generators fail their own taps** on a host that withholds 30%, so this platform cannot show 99.9% unless all 36 hosts are quiet.
 - Twice the peak has not been run.
+
+## The testers' reproductions on eight cores
+
+Each ran once, at its full size and beside two others, on nearly the final code. Their controls were not run here.
+
+| Case | Result |
+|---|---|
+| One backup is stopped for 90% of the time | It is replaced, and the success is 1.00 |
+| 300 taps/s from 15 s after an overload | 0.94, against a required 0.90. On six shared cores, earlier builds had 0.45 to 0.87 |
+| 250,191 taps fail without a quorum | None returns late |
+| A ledger outage fills a guarantor's table, with and without a restart | Both hold |
+| One merchant repeats 400,000 payments | No gateway exits, and the tables stay at 1.8 million entries. But over half of the late repetitions are `pending`, so only 4.7 of the 9 million requests were sent in time, and **the case did not reach its verdict** |
