@@ -153,7 +153,7 @@ and mark the entries that it supersedes.
 - [The simulation's audit expected renewals that colluders refused](bugs/audit-expected-renewals-without-a-quorum.md)
 - [A backup's table exceeded its limit](bugs/backup-exceeded-table-limit.md)
 - [A browser evicted a terminal's pending reversals and a wallet's key](bugs/browser-evicts-stores.md). **Superseded in part** by [A browser's terminal requires persistent storage](decisions/persistent-storage-is-required.md)
-- [The hedge budget withheld a hedge from a slowing gateway](bugs/budget-withheld-a-needed-hedge.md)
+- [The hedge budget withholds a hedge from a slowing gateway (open)](bugs/budget-withheld-a-needed-hedge.md)
 - [An administration command succeeded, and left an outage or a broken directory](bugs/bug-administration-leaves-an-outage.md)
 - [Commands: polluted stdout, wrong exit codes, Ctrl-C and typed files](bugs/bug-command-output-and-typed-files.md)
 - [Commands lost keys](bugs/bug-commands-lose-keys.md)

@@ -101,9 +101,9 @@ export class HedgePolicy {
     this.#wastedCount += Number(hasWastedHedge);
   }
 
-  /** Takes a wasted hedge back if it took at most two thirds of the first attempt's time, which shows one slow gateway and no slow network. */
+  /** Takes a wasted hedge back if it took at most half as long as the first attempt, which shows one slow gateway and no slow network. */
   recordWastedHedgeLatency(hedgeLatencyMillis: number, firstLatencyMillis: number): void {
-    if (3 * hedgeLatencyMillis > 2 * firstLatencyMillis) return;
+    if (2 * hedgeLatencyMillis > firstLatencyMillis) return;
     this.#decayCounts();
     this.#wastedCount = Math.max(0, this.#wastedCount - 1);
   }

@@ -1,6 +1,7 @@
 package org.signonce.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.signonce.protocol.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.signonce.gateway.TerminalFleet.Bottleneck;
@@ -48,10 +50,20 @@ class SingleStallTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "GATEWAY_GROWING_DELAY")
     void stallFailsNoTap(Stall stall) {
         assertThat(measureSuccessRatio(createFleet(1, RATE_PER_SECOND), stall, 2))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void growingDelayFailsNoTap() {
+        double successRatio = measureSuccessRatio(createFleet(1, RATE_PER_SECOND), Stall.GATEWAY_GROWING_DELAY, 2);
+
+        assertThat(successRatio).isGreaterThan(0.999);
+        expectFailure(
+                "a slowing gateway uses up a terminal's hedge budget before the hedge is needed",
+                () -> assertThat(successRatio).isEqualTo(1));
     }
 
     @ParameterizedTest

@@ -131,9 +131,9 @@ final class HedgePolicy {
         wastedCount += hasWastedHedge ? 1 : 0;
     }
 
-    /** Takes a wasted hedge back if it took at most two thirds of the first attempt's time, which shows one slow gateway and no slow network. */
+    /** Takes a wasted hedge back if it took at most half as long as the first attempt, which shows one slow gateway and no slow network. */
     void recordWastedHedgeLatency(long hedgeLatencyMillis, long firstLatencyMillis) {
-        if (3 * hedgeLatencyMillis <= 2 * firstLatencyMillis) {
+        if (2 * hedgeLatencyMillis <= firstLatencyMillis) {
             decayCounts();
             wastedCount = Math.max(0, wastedCount - 1);
         }
