@@ -99,3 +99,8 @@ Both now ask the handle. No test forces that race, because it lies inside the JD
 `StarvedLaneTest.oneDeadAndOneSlowPeerThrottleNothing` had failed on about one seed in twelve. An unrelated change of the terminals' reversals made its own seed such a one, with 0.945 against 0.97. The other 15 of 16 seeds had 0.98 to 1.0.
 Of its 180 failed taps, 176 timed out, 132 of them in one second. No terminal was throttled. With one lane and a dead peer, every certificate needs the starved gateway.
 **It is not fixed.** The assertion is an expected failure with a floor of 0.94, and the workload and seed are unchanged. The next change of the draws will probably make it pass without a fix.
+
+## A blocked submission that was paid
+
+`WalletApiTest` blocked a till's submissions and expected a failed tap, but once the tap was paid. By reading, the till now uses the method with weights as soon as a gateway has confirmed it, and the test blocked only the plain method.
+It now blocks all three methods that submit payments.

@@ -5,7 +5,7 @@ import { chromium } from "playwright-core";
 /** @typedef {import("playwright-core").Page} Page */
 
 const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
-export const SUBMISSION_URL = /\/calls\/400\?/;
+export const SUBMISSION_URL = /\/calls\/(400|430|435)\?/;
 export const REVERSAL_URL = /\/calls\/405\?/;
 export const [executablePath, walletUrl = "", tillUrl = "", screenshotDirectory = "", guarantorPid = ""] = process.argv.slice(2);
 export const LAUNCH_OPTIONS = { executablePath, args: ["--disable-gpu", "--disable-quic"] };
